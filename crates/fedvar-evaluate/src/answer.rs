@@ -178,6 +178,15 @@ impl GroupTotals {
     }
 }
 
+/// The count of a dataset's whole selection for one group, without sets of people.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RegionTotals {
+    /// By stratum.
+    pub carrier_counts: Vec<u32>,
+    pub allele_count: u64,
+    pub has_uncounted_evidence: bool,
+}
+
 /// One dataset's answer for a selection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionAnswer {
@@ -191,6 +200,9 @@ pub struct RegionAnswer {
     /// For [`crate::Evaluator::list_composite_searches`]. They stay on the worker.
     #[serde(skip)]
     pub cluster_tile_indexes: Vec<u64>,
+    /// By stratum, in place of the set of carriers, until [`crate::Evaluator::finish_answer`] adds them to `groups`.
+    #[serde(skip)]
+    pub carrier_counts: Option<Vec<u32>>,
     pub baseline: Baseline,
     /// With rows, some intervals for which everybody carries a variant that starts there.
     pub saturated_intervals: Vec<Interval>,
@@ -256,6 +268,7 @@ impl RegionAnswer {
             coverage,
             rows,
             cluster_tile_indexes,
+            carrier_counts,
             baseline,
             saturated_intervals,
             has_missing_base,
@@ -266,6 +279,7 @@ impl RegionAnswer {
             unknown_value_carrier_count,
             possible_intervals,
         } = other;
+        assert!(self.carrier_counts.is_none() && carrier_counts.is_none(), "numbers of carriers cannot be united");
         self.add_dosages(dosages);
         self.has_missing_base |= has_missing_base;
         self.lacks_required_witness |= lacks_required_witness;
@@ -307,6 +321,7 @@ impl RegionAnswer {
             lacks_required_witness: _,
             // Rows have none of these yet.
             coverage: _,
+            carrier_counts: _,
             dosages: _,
             undecided: _,
             unfiltered: _,

@@ -41,7 +41,8 @@ mod track;
 mod track_steps;
 
 pub use answer::{
-    GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer, RelatedVariant, TaskAnswer,
+    GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer, RegionTotals, RelatedVariant,
+    TaskAnswer,
 };
 pub use baseline::{Baseline, BaselineCursor};
 pub use baseline_sum::{BaselineSum, sum_baselines};

@@ -107,6 +107,11 @@ impl Evaluator<'_> {
         options.check_keys()
     }
 
+    /// Selects the [`crate::RegionTotals`] that are the whole answer of a count with a hit, so that no row is read.
+    pub fn select_region_totals(&self) -> Result<TotalsKey, Unsupported> {
+        if self.options.lists_possible_intervals { Err(Unsupported) } else { self.select_shared_totals() }
+    }
+
     /// As [`EvaluationOptions::select_totals`], for the totals that do not tell people apart.
     pub fn select_shared_totals(&self) -> Result<TotalsKey, Unsupported> {
         if self.uses_stored_people() { self.options.select_totals() } else { Err(Unsupported) }

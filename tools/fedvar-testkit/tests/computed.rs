@@ -1,5 +1,6 @@
 //! The computed files of `full` and `consortium` agree with `summarize`, with bcftools and with the oracle.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
@@ -9,10 +10,10 @@ use std::sync::Arc;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{Block, CallClass, CallQuality, Callability, Detail, Genotype, Selection, visit_rows};
 use fedvar_formats::bgzf::BgzfWriter;
-use fedvar_formats::summary::{Dosages, Page, PagedContig, PagedSummary, Section, TRAILER_SIZE};
+use fedvar_formats::summary::{Dosages, Page, PagedContig, PagedSummary, RegionCountsPlan, Section, TRAILER_SIZE};
 use fedvar_formats::{IndexFormat, IndexWriter, VirtualRange};
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
 use fedvar_genome::variant::Variant;
 use fedvar_reference::Reference;
 use fedvar_site::{DirectorySource, Object, ObjectSource};
@@ -92,6 +93,34 @@ impl SummaryContig {
         outcome.map(|()| rows).unwrap()
     }
 
+    /// Checks the counts of regions with many lengths in `interval` against the calls.
+    fn check_region_counts(&self, interval: Interval, pass_only: bool) {
+        let rows = self.list_rows(Selection::overlapping(interval));
+        // An indel can extend along a repeat, so no region starts in or shortly after one.
+        let indel_spans = rows.iter().filter(|(variant, _)| variant.reference.len() != variant.alternate.len());
+        let indel_spans = merge_intervals(indel_spans.map(|row| row.0.span().extend_right(50)).collect());
+        let starts = rows.iter().map(|(variant, _)| variant.position).filter(|&start| start >= interval.start);
+        let starts = starts.filter(|&start| !overlaps_any(&indel_spans, Interval::new(start, start))).collect_vec();
+        assert!(!starts.is_empty());
+        let lengths = [1, 300, 5_000, 100_000, 200_000];
+        for (&start, length) in starts.iter().step_by(starts.len().div_ceil(10)).cartesian_product(lengths) {
+            let region = Interval::new(start, interval.end.min(start + length - 1));
+            let (mut carriers, mut allele_count) = (BTreeSet::<&u32>::new(), 0);
+            let calls = rows.iter().filter(|(variant, _)| variant.span().overlaps(region)).flat_map(|row| &row.1);
+            for (person, (_, _, genotypes)) in calls {
+                let copy_count = genotypes[usize::from(pass_only)].map_or(0, |genotype| genotype.copy_count);
+                carriers.extend((copy_count > 0).then_some(person));
+                allele_count += u64::from(copy_count);
+            }
+            let plan = RegionCountsPlan::new(&self.contig, region, pass_only).unwrap();
+            let pages = plan.iter_locations().map(|page| (page, read_range(&*self.object, page.range.clone())));
+            let pages = pages.inspect(|(page, content)| page.verify(content).unwrap()).collect_vec();
+            let totals = plan.count_region(|page| &pages.iter().find(|entry| entry.0 == page).unwrap().1).unwrap();
+            let carrier_count: u32 = totals.carrier_counts.iter().sum();
+            assert_eq!((carrier_count as usize, totals.allele_count), (carriers.len(), allele_count), "{region:?}");
+        }
+    }
+
     /// Checks the first and the last dosages of `interval` against the calls between them.
     fn check_dosages(&self, section: Section, interval: Interval) {
         let pages: Vec<_> = self.contig.index.list_pages(section, interval).collect();
@@ -152,6 +181,7 @@ fn computed_files_agree_with_summarize_and_the_oracle() {
         assert_eq!(profiles, written.contig.strata.get_profiles(0));
         computed.check_dosages(Section::Dosages, interval);
         computed.check_dosages(Section::PassingDosages, interval);
+        [false, true].into_iter().for_each(|pass_only| computed.check_region_counts(interval, pass_only));
         if file_index == 1 {
             let expected = Oracle::new(&model, &[0, 2, 3]).count_region(0, interval).allele_count;
             let actual = count_alleles_with_bcftools(data_path, &format!("1:{}-{}", interval.start, interval.end));
@@ -268,5 +298,6 @@ fn computed_summaries_of_the_consortium_agree_with_summarize() {
         assert!(rows == computed.list_rows(selection), "the rows of {} differ", cohort.id);
         assert_eq!(computed.contig.strata.get_profiles(0), written.contig.strata.get_profiles(0), "{}", cohort.id);
         computed.check_dosages(Section::Dosages, contig.get_extent());
+        [computed, written].iter().for_each(|summary| summary.check_region_counts(contig.get_extent(), false));
     }
 }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use fedvar_genome::interval::{Interval, intersect_intervals};
 
 use super::{Evaluator, select_blocks, visit_rows};
-use crate::answer::{GroupTotals, RegionAnswer, TaskAnswer};
+use crate::answer::{GroupTotals, RegionAnswer, RegionTotals, TaskAnswer};
 use crate::block::{Block, ClassMembers, Detail, Row, Totals};
 use crate::coverage::Coverage;
 use crate::dosages::RegionDosages;
@@ -20,6 +20,17 @@ impl Evaluator<'_> {
     pub fn create_region_answer(&self) -> Box<RegionAnswer> {
         let groups = self.list_groups().map(|_| GroupTotals::default()).collect();
         Box::new(RegionAnswer { groups, ..RegionAnswer::default() })
+    }
+
+    /// Returns the answer of a count with `totals`, which is complete only if it has a hit.
+    pub fn create_counted_answer(&self, totals: RegionTotals) -> Box<RegionAnswer> {
+        assert!(self.list_groups().count() == 1, "the totals are those of one group");
+        let mut answer = self.create_region_answer();
+        answer.groups[0].allele_count = totals.allele_count;
+        answer.evidence.counts.has_carrier = totals.allele_count > 0;
+        answer.evidence.counts.has_uncounted_evidence = totals.has_uncounted_evidence;
+        answer.carrier_counts = Some(totals.carrier_counts);
+        answer
     }
 
     /// Adds the selection of `operation`, which follows those in `answer`. If `answer` already `has_all_carriers`,
@@ -98,7 +109,7 @@ impl Evaluator<'_> {
         }
     }
 
-    /// Sets who is covered in some part of `intervals`, and how much of them the dataset covers.
+    /// Sets how much of `intervals` the dataset covers.
     fn add_coverage(&self, intervals: &[Interval], answer: &mut RegionAnswer) {
         let (coverage, types) = (self.coverage, self.options.get_types());
         let has_people = |stratum: usize| {
@@ -112,9 +123,27 @@ impl Evaluator<'_> {
                 |&interval: &Interval| coverage.measure_coverage(interval, types, has_people) == Coverage::Whole;
             answer.lacks_required_witness |= !intervals.iter().all(is_whole);
         }
-        let covered_people = self.strata.select_people(|stratum| {
-            intervals.iter().any(|&interval| coverage.cover_variant(stratum, interval, types).is_covered)
-        });
+    }
+
+    /// Sets who is covered in some part of `intervals`.
+    fn add_covered_people(&self, intervals: &[Interval], answer: &mut RegionAnswer) {
+        let types = self.options.get_types();
+        let is_covered = |stratum| {
+            intervals.iter().any(|&interval| self.coverage.cover_variant(stratum, interval, types).is_covered)
+        };
+        if let Some(carrier_counts) = answer.carrier_counts.take() {
+            let (totals, person_counts) = (&mut answer.groups[0], self.get_person_counts(self.find_only_group()));
+            for (stratum, (carrier_count, &person_count)) in (0..).zip(carrier_counts.into_iter().zip(person_counts)) {
+                totals.carrier_count += u64::from(carrier_count);
+                // A carrier counts as covered, as in `GroupTotals::count_people`.
+                totals.sample_count += u64::from(if is_covered(stratum) { person_count } else { carrier_count });
+            }
+            return;
+        }
+        if intervals.is_empty() {
+            return;
+        }
+        let covered_people = self.strata.select_people(is_covered);
         match self.groups {
             None => answer.groups[0].covered_people = covered_people,
             Some(groups) => {
@@ -132,6 +161,7 @@ impl Evaluator<'_> {
         if !coverage_intervals.is_empty() {
             self.add_coverage(coverage_intervals, answer);
         }
+        self.add_covered_people(coverage_intervals, answer);
         if let Operation::Rows(selection) = operation {
             answer.baseline.coverage = self.coverage.clip(selection.interval);
             answer.baseline.person_counts = self.sum_person_counts();

@@ -40,6 +40,10 @@ impl PagePlan {
         let precision = self.precision;
         match (LoadedPlan { plan: self, sources, evaluator, pages }).evaluate(operation) {
             Ok(Some(answer)) => Ok(PlanOutcome::Answer(answer)),
+            // Nobody is a carrier, so the rows need no sets.
+            Ok(None) if self.region_counts.is_some() => {
+                Ok(PlanOutcome::Replan(Precision { detail: Detail::Counts, uses_totals: false, counts_people: false }))
+            }
             Ok(None) => Ok(PlanOutcome::Replan(Precision { uses_totals: false, ..precision })),
             Err(EvaluateError::NeedsDetail(_)) if precision.detail < Detail::Calls => {
                 Ok(PlanOutcome::Replan(Precision { detail: Detail::Calls, ..precision }))
@@ -60,6 +64,11 @@ impl<'a> LoadedPlan<'a> {
     /// Returns `None` if the answer needs the rows that totals stand for.
     fn evaluate(&self, operation: &Operation) -> Result<Option<TaskAnswer>, EvaluateError> {
         let (evaluator, source_plans) = (self.evaluator, &self.plan.source_plans);
+        if let Some(plan) = &self.plan.region_counts {
+            let totals = plan.count_region(|location| self.get_page(0, &location.range));
+            let answer = evaluator.create_counted_answer(totals.ok_or(EvaluateError::Malformed { position: 0 })?);
+            return Ok(answer.has_hit().then_some(TaskAnswer::Region(answer)));
+        }
         let dataset_plan = source_plans.first().filter(|_| self.sources[0].file.is_none());
         let mut blocks = match dataset_plan {
             None => self.merge_files(operation)?,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use fedvar_evaluate::{BlockTotals, CallFilter};
+use fedvar_evaluate::{BlockTotals, CallFilter, Totals};
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::codec::{self, DecodeError};
 use serde::de::DeserializeOwned;
@@ -32,13 +32,33 @@ pub enum Section {
     HighQualityCalls,
     /// For each Keys page, all else that the Counts pages of its interval hold.
     KeyCounts,
+    /// The carriers and the alleles of any region, without sets of people. Only a dataset's summary can have it.
+    RegionCounts,
+    /// The same for `pass_only`.
+    PassingRegionCounts,
 }
 
-pub(super) const SECTION_COUNT: usize = 7;
+impl Section {
+    pub fn select_region_counts(pass_only: bool) -> Self {
+        if pass_only { Self::PassingRegionCounts } else { Self::RegionCounts }
+    }
+}
+
+pub(super) const SECTION_COUNT: usize = 9;
 /// By [`Section`].
-const SECTION_NAMES: [&str; SECTION_COUNT] =
-    ["key_pages", "counts", "calls", "dosages", "passing_dosages", "high_quality_calls", "key_counts"];
+const SECTION_NAMES: [&str; SECTION_COUNT] = [
+    "key_pages",
+    "counts",
+    "calls",
+    "dosages",
+    "passing_dosages",
+    "high_quality_calls",
+    "key_counts",
+    "region_counts",
+    "passing_region_counts",
+];
 const TOTALS_NAME: &str = "totals";
+const REGION_TOTALS_NAME: &str = "region_totals";
 const SATURATED_INTERVALS_NAME: &str = "saturated_intervals";
 const OCCUPIED_INTERVALS_NAME: &str = "occupied_intervals";
 
@@ -73,11 +93,42 @@ pub struct Page {
     pub location: PageLocation,
 }
 
-/// Sums over the Counts pages up to one, for one value of `pass_only`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Sums over consecutive pages, for one value of `pass_only`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CumulativeTotals {
     pub allele_count: u64,
     pub uncounted_row_count: u64,
+}
+
+impl CumulativeTotals {
+    #[inline]
+    pub(super) fn add(self, other: Self) -> Self {
+        Self {
+            allele_count: self.allele_count.wrapping_add(other.allele_count),
+            uncounted_row_count: self.uncounted_row_count.wrapping_add(other.uncounted_row_count),
+        }
+    }
+
+    #[inline]
+    pub(super) fn subtract(self, other: Self) -> Self {
+        Self {
+            allele_count: self.allele_count.wrapping_sub(other.allele_count),
+            uncounted_row_count: self.uncounted_row_count.wrapping_sub(other.uncounted_row_count),
+        }
+    }
+
+    /// Returns the sums over the first `page_count` pages of `table`.
+    fn read_row(table: &DeltaTable<2>, page_count: usize) -> Self {
+        let row = page_count.checked_sub(1).and_then(|index| table.get_row(index));
+        let [allele_count, uncounted_row_count] = row.unwrap_or_default();
+        Self { allele_count, uncounted_row_count }
+    }
+
+    /// Appends the sums after one more page, which has these totals.
+    fn push_row(self, table: &mut DeltaTable<2>) {
+        let [allele_count, row_count] = table.last_row();
+        table.push_row([allele_count + self.allele_count, row_count + self.uncounted_row_count]);
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -106,6 +157,8 @@ pub struct ContigIndex {
     sections: [SectionIndex; SECTION_COUNT],
     /// For each Counts page, its [`CumulativeTotals`] without and with `pass_only`.
     totals: [DeltaTable<2>; 2],
+    /// The same for each RegionCounts page.
+    region_totals: [DeltaTable<2>; 2],
     /// The end and the start of intervals in which everybody carries a variant, without and with `pass_only`.
     saturated_intervals: [DeltaTable<2>; 2],
     /// The start and the end of intervals that contain every row and track. Empty if they are unknown.
@@ -117,7 +170,11 @@ impl ContigIndex {
     /// Returns the compact encoding of each part of the index, by name.
     pub(super) fn encode_sections(&self) -> BTreeMap<String, Bytes> {
         let sections = SECTION_NAMES.into_iter().zip(self.sections.iter().map(codec::encode));
-        let tables = [(TOTALS_NAME, &self.totals), (SATURATED_INTERVALS_NAME, &self.saturated_intervals)];
+        let tables = [
+            (TOTALS_NAME, &self.totals),
+            (REGION_TOTALS_NAME, &self.region_totals),
+            (SATURATED_INTERVALS_NAME, &self.saturated_intervals),
+        ];
         let parts = sections.chain(tables.map(|(name, table)| (name, codec::encode(table))));
         let parts = parts.chain([(OCCUPIED_INTERVALS_NAME, codec::encode(&self.occupied_intervals))]);
         parts.map(|(name, content)| (name.into(), content.into())).collect()
@@ -131,6 +188,7 @@ impl ContigIndex {
         let mut index = Self {
             sections: Default::default(),
             totals: decode_part(parts.get(TOTALS_NAME))?,
+            region_totals: decode_part(parts.get(REGION_TOTALS_NAME))?,
             saturated_intervals: decode_part(parts.get(SATURATED_INTERVALS_NAME))?,
             occupied_intervals: decode_part(parts.get(OCCUPIED_INTERVALS_NAME))?,
         };
@@ -149,10 +207,22 @@ impl ContigIndex {
 
     /// Appends the totals of the next Counts page.
     pub fn push_totals(&mut self, totals: &BlockTotals) {
-        for (table, totals) in self.totals.iter_mut().zip(totals) {
-            let [allele_count, row_count] = table.last_row();
-            table.push_row([allele_count + totals.allele_count, row_count + totals.uncounted_row_count]);
+        for (table, &Totals { allele_count, uncounted_row_count, .. }) in self.totals.iter_mut().zip(totals) {
+            CumulativeTotals { allele_count, uncounted_row_count }.push_row(table);
         }
+    }
+
+    /// Appends the totals of the next page of [`Section::select_region_counts`].
+    pub fn push_region_totals(&mut self, pass_only: bool, totals: CumulativeTotals) {
+        totals.push_row(&mut self.region_totals[usize::from(pass_only)]);
+    }
+
+    /// Returns the RegionCounts page of `position`, and the sums over the earlier ones.
+    pub(super) fn find_region_counts_page(&self, position: u64, pass_only: bool) -> Option<(Page, CumulativeTotals)> {
+        let index = &self.sections[Section::select_region_counts(pass_only) as usize];
+        let (page_index, rows) = index.pages.iter_from_value(position);
+        let page = index.build_pages(page_index, rows).next()?;
+        Some((page, CumulativeTotals::read_row(&self.region_totals[usize::from(pass_only)], page_index)))
     }
 
     /// Appends the [`super::EncodedPart::saturated_intervals`] of the next part, which was moved by `shift` bases.
@@ -186,6 +256,18 @@ impl ContigIndex {
         }
         let rows = self.occupied_intervals.iter_from(0);
         rows.map(|[start, end]| Interval::new(start.min(end).min(MAX_POSITION), end.min(MAX_POSITION))).collect()
+    }
+
+    /// Returns `interval` without the bases at its ends that have no row, or `None` if it has no others.
+    pub(super) fn clip_to_occupied_intervals(&self, interval: Interval) -> Option<Interval> {
+        if self.occupied_intervals.row_count() == 0 {
+            return Some(interval);
+        }
+        let [first_start, _] =
+            self.occupied_intervals.iter_from_value(interval.start).1.find(|row| row[1] >= interval.start)?;
+        let [_, last_end] = self.occupied_intervals.iter_from_value(interval.end).1.next()?;
+        let (start, end) = (interval.start.max(first_start), interval.end.min(last_end));
+        (start <= end).then(|| Interval::new(start, end))
     }
 
     /// Returns the section that holds every call as `filter` leaves it.
@@ -225,9 +307,7 @@ impl ContigIndex {
 
     /// Returns the sums over the first `page_count` Counts pages.
     pub fn sum_totals(&self, page_count: usize, pass_only: bool) -> CumulativeTotals {
-        let row = page_count.checked_sub(1).and_then(|index| self.totals[usize::from(pass_only)].get_row(index));
-        let [allele_count, uncounted_row_count] = row.unwrap_or_default();
-        CumulativeTotals { allele_count, uncounted_row_count }
+        CumulativeTotals::read_row(&self.totals[usize::from(pass_only)], page_count)
     }
 
     pub fn sum_sizes(&self, section: Section) -> u64 {
@@ -236,7 +316,8 @@ impl ContigIndex {
 
     pub fn memory_size(&self) -> usize {
         let measure_section = |index: &SectionIndex| index.pages.memory_size() + size_of_val(&*index.checksums);
-        let tables = self.totals.iter().chain(&self.saturated_intervals).chain([&self.occupied_intervals]);
+        let tables = [&self.totals, &self.region_totals, &self.saturated_intervals].into_iter().flatten();
+        let tables = tables.chain([&self.occupied_intervals]);
         self.sections.iter().map(measure_section).chain(tables.map(DeltaTable::memory_size)).sum()
     }
 
@@ -256,10 +337,14 @@ impl ContigIndex {
         let [key_starts, count_starts] = [Section::Keys, Section::KeyCounts]
             .map(|section| self.iter_pages(section, 0).map(|page| page.interval.start));
         let sections = [Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
-        let optional_sections = [Section::Keys, Section::KeyCounts, Section::HighQualityCalls];
+        let region_sections = [Section::RegionCounts, Section::PassingRegionCounts];
+        let mut optional_sections =
+            [Section::Keys, Section::KeyCounts, Section::HighQualityCalls].into_iter().chain(region_sections);
+        let mut region_totals = self.region_totals.iter().zip(region_sections);
         sections.into_iter().all(is_section_valid)
-            && optional_sections.into_iter().all(|section| self.count_pages(section) == 0 || is_section_valid(section))
+            && optional_sections.all(|section| self.count_pages(section) == 0 || is_section_valid(section))
             && key_starts.eq(count_starts)
             && self.totals.iter().all(|table| table.row_count() == self.count_pages(Section::Counts))
+            && region_totals.all(|(table, section)| table.row_count() == self.count_pages(section))
     }
 }

@@ -13,6 +13,7 @@ mod occupancy;
 mod page;
 mod part;
 mod plan;
+mod region_counts;
 mod saturation;
 mod source;
 mod table;
@@ -30,8 +31,9 @@ pub use self::head::{
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
 pub use self::long_intervals::find_long_intervals;
 pub use self::page::{PageRead, PageSource};
-pub use self::part::{DosageCheckpoint, EncodedPart};
+pub use self::part::{DosageCheckpoint, EncodedPart, PartRegionCounts};
 pub use self::plan::{PagePlan, Precision};
+pub use self::region_counts::{PartEntries, RegionCountsEncoder, RegionCountsPage, RegionCountsPlan};
 pub use self::source::{
     MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SourceIdentity, compute_sampled_digest, list_content_chunks,
     list_sampled_ranges,

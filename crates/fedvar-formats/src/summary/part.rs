@@ -9,13 +9,15 @@ use fedvar_evaluate::{
 use fedvar_genome::interval::Interval;
 use serde::{Deserialize, Serialize};
 
-use super::Dosages;
 use super::saturation::find_saturated_intervals;
+use super::{Dosages, PartEntries};
 
 /// A variant costs one Counts page.
 const COUNTS_PAGE_SIZE: usize = 4 << 10;
 /// A Calls page has a byte for each person, because it starts with everybody's callability, and at least this size.
 const MIN_CALLS_PAGE_SIZE: usize = 4 << 10;
+/// A count costs one RegionCounts page at each edge.
+const MIN_REGION_COUNTS_PAGE_SIZE: usize = 4 << 10;
 /// Dosages, of about two bytes a person, follow this many Calls pages of rows, or twice as many of any content.
 const PAGES_PER_CHECKPOINT: usize = 4;
 
@@ -29,6 +31,15 @@ pub struct DosageCheckpoint {
     /// An index into [`EncodedPart::calls`], or its length for the whole part.
     pub page_index: usize,
     pub dosages: [Dosages; 2],
+}
+
+/// The input of the RegionCounts pages of one part, which also depend on the earlier parts.
+#[derive(Clone)]
+pub struct PartRegionCounts {
+    pub unfiltered: PartEntries,
+    /// `None` if they equal `unfiltered`.
+    pub passing: Option<PartEntries>,
+    pub min_page_size: usize,
 }
 
 /// The pages of each section tile `interval`. Their content does not depend on where that starts.
@@ -47,6 +58,9 @@ pub struct EncodedPart {
     pub checkpoints: Vec<DosageCheckpoint>,
     /// Ascending intervals in which everybody carries a variant, without and with `pass_only`.
     pub saturated_intervals: [Vec<Interval>; 2],
+    /// All parts of a contig have them, or none.
+    #[serde(skip)]
+    pub region_counts: Option<PartRegionCounts>,
 }
 
 impl EncodedPart {
@@ -80,6 +94,13 @@ impl EncodedPart {
         Ok(())
     }
 
+    /// Sets [`Self::region_counts`], which only the summary of a dataset can use.
+    pub fn add_region_counts(&mut self, strata: &Strata) -> &mut PartRegionCounts {
+        let entries = PartEntries::collect(self.interval, &self.calls, strata.number_count());
+        let (unfiltered, passing) = entries.expect("the blocks were encoded here");
+        self.region_counts.insert(PartRegionCounts { unfiltered, passing, min_page_size: MIN_REGION_COUNTS_PAGE_SIZE })
+    }
+
     /// Does the same as [`Self::build`] with other sizes of the Counts pages and the Calls pages.
     pub fn build_with_page_sizes<E>(
         [counts_page_size, calls_page_size]: [usize; 2],
@@ -105,6 +126,7 @@ impl EncodedPart {
             high_quality_calls: Vec::new(),
             checkpoints: Vec::new(),
             saturated_intervals,
+            region_counts: None,
         };
         part.encode_keys(strata).expect("the blocks were just encoded");
         part.sum_dosages(strata.number_count(), calls_page_size).expect("the blocks were just encoded");

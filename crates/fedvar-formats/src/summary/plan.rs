@@ -6,7 +6,8 @@ use std::sync::Arc;
 use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, SampleSet, Selection, SliceTotals, Totals};
 use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 
-use super::{Page, PageRead, PageSource, PagedContig, Section};
+use super::region_counts::RegionCountsPlan;
+use super::{CumulativeTotals, Page, PageRead, PageSource, PagedContig, Section};
 
 /// How much a plan reads. The first plan is the cheapest that is likely to suffice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +15,8 @@ pub struct Precision {
     pub(super) detail: Detail,
     /// Stored totals stand for the inner pages of a region.
     pub(super) uses_totals: bool,
+    /// The answer can have numbers of carriers in place of their sets.
+    pub(super) counts_people: bool,
 }
 
 impl Precision {
@@ -21,10 +24,16 @@ impl Precision {
         let has_totals = matches!(operation, Operation::Exists(_) | Operation::Count(_));
         let merges_rows = evaluator.strata.has_version_3_blocks && matches!(operation, Operation::Count(_));
         if evaluator.strata.is_refined || merges_rows {
-            return Self { detail: Detail::Calls, uses_totals: false };
+            return Self { detail: Detail::Calls, uses_totals: false, counts_people: false };
         }
         let uses_totals = has_totals && evaluator.options.select_totals().is_ok() && evaluator.uses_stored_strata();
-        Self { detail: evaluator.predict_detail(operation), uses_totals }
+        Self { detail: evaluator.predict_detail(operation), uses_totals, counts_people: false }
+    }
+
+    /// Returns the precision for an operation that is all of a dataset's work. Its answer needs no set of carriers, and
+    /// must not be combined with another before [`Evaluator::finish_answer`].
+    pub fn with_counted_people(self) -> Self {
+        Self { counts_people: true, ..self }
     }
 
     /// Returns the precision that tries Counts pages first, for a caller that has them in memory.
@@ -65,6 +74,8 @@ pub struct PagePlan {
     pub(super) precision: Precision,
     /// By source.
     pub(super) source_plans: Vec<SourcePlan>,
+    /// If it is set, there are no `source_plans`.
+    pub(super) region_counts: Option<RegionCountsPlan>,
     /// For each page of a dataset's summary, or empty.
     pub(super) slice_totals: Vec<Option<Arc<SliceTotals>>>,
 }
@@ -84,10 +95,18 @@ impl PagePlan {
             reads: Vec::new(),
             precision,
             slice_totals: Vec::new(),
-            source_plans: Vec::with_capacity(sources.len()),
+            source_plans: Vec::new(),
+            region_counts: None,
         };
         for (source_index, &source) in sources.iter().enumerate() {
             let planner = SourcePlanner { source_index, source, evaluator, is_count };
+            if let (&Operation::Count(selection), true) = (operation, precision.counts_people)
+                && let Some(counts) = planner.plan_region_counts(selection)
+            {
+                plan.reads.extend(counts.iter_locations().map(|location| PageRead::new(0, location.clone())));
+                plan.region_counts = Some(counts);
+                break;
+            }
             let mut source_plan = SourcePlan {
                 selections: Vec::new(),
                 detail: if source.file.is_some_and(FileColumns::needs_calls) {
@@ -145,6 +164,15 @@ struct SourcePlanner<'a> {
 }
 
 impl SourcePlanner<'_> {
+    /// A saturated region is left to the Counts pages, which have the same size and can be resident.
+    fn plan_region_counts(&self, selection: Selection) -> Option<RegionCountsPlan> {
+        let totals = self.evaluator.select_region_totals().ok()?;
+        if self.source.file.is_some() || selection.min_position > 0 || self.is_saturated(selection) {
+            return None;
+        }
+        RegionCountsPlan::new(self.source.contig, selection.interval, totals.pass_only)
+    }
+
     /// Replaces as much of `selection` as possible by totals, outside `shared_intervals`.
     fn split_selection(&self, mut selection: Selection, shared_intervals: &[Interval], plan: &mut SourcePlan) {
         let end = selection.interval.end.min(MAX_POSITION);
@@ -186,13 +214,14 @@ impl SourcePlanner<'_> {
 
     /// Returns everybody with records, if the page index shows that they are the carriers of a count of `selection`.
     fn find_all_carriers(&self, selection: Selection) -> Option<SampleSet> {
-        let contig = self.source.contig;
-        if !self.is_count || self.is_masked() {
-            return None;
-        }
-        let start = selection.interval.start.max(selection.min_position);
-        let mut intervals = contig.index.list_saturated_intervals(selection.interval, self.evaluator.options.pass_only);
-        intervals.any(|interval| interval.start >= start).then(|| contig.strata.select_people_with_records())
+        let has_all_carriers = self.is_count && !self.is_masked() && self.is_saturated(selection);
+        has_all_carriers.then(|| self.source.contig.strata.select_people_with_records())
+    }
+
+    fn is_saturated(&self, selection: Selection) -> bool {
+        let (index, start) = (&self.source.contig.index, selection.interval.start.max(selection.min_position));
+        let mut intervals = index.list_saturated_intervals(selection.interval, self.evaluator.options.pass_only);
+        intervals.any(|interval| interval.start >= start)
     }
 
     /// Returns the totals of the variants that start in some part of `positions`, and that part.
@@ -215,11 +244,8 @@ impl SourcePlanner<'_> {
         let pass_only = self.evaluator.options.pass_only;
         let [start, end] =
             [indexes.start, indexes.end].map(|page_count| contig.index.sum_totals(page_count, pass_only));
-        let totals = Totals {
-            allele_count: end.allele_count.wrapping_sub(start.allele_count),
-            uncounted_row_count: end.uncounted_row_count.wrapping_sub(start.uncounted_row_count),
-            ..Totals::default()
-        };
+        let CumulativeTotals { allele_count, uncounted_row_count } = end.subtract(start);
+        let totals = Totals { allele_count, uncounted_row_count, ..Totals::default() };
         (!needs_carriers || totals.allele_count == 0).then_some((positions, InnerTotals::Known(totals)))
     }
 

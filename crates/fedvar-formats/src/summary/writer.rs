@@ -11,7 +11,10 @@ use fedvar_genome::interval::{Interval, MAX_POSITION};
 
 use super::long_intervals::encode_long_intervals;
 use super::saturation::SaturationTracker;
-use super::{Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, Section, TargetSets, encode_prefix};
+use super::{
+    Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, PartRegionCounts, RegionCountsEncoder, Section,
+    TargetSets, encode_prefix,
+};
 
 /// Pages that are read together are written in runs of this size.
 const RUN_SIZE: usize = 4 << 20;
@@ -62,6 +65,11 @@ struct ContigWriter {
     calls: Run,
     passing_dosages: Run,
     has_high_quality_pages: bool,
+    region_counts_encoder: RegionCountsEncoder,
+    /// `None` as long as `pass_only` has changed no part, so that both sections have the same pages.
+    passing_region_counts_encoder: Option<RegionCountsEncoder>,
+    /// Without and with `pass_only`.
+    region_counts: [Run; 2],
 }
 
 impl ContigWriter {
@@ -70,6 +78,7 @@ impl ContigWriter {
         self.next_position = part.interval.end + 1;
         self.contig.extent = self.contig.extent.into_iter().chain(part.extent).reduce(Interval::enclose);
         self.add_saturated_intervals(&mut part);
+        part.region_counts.iter().for_each(|region_counts| self.add_region_counts(region_counts));
         for page in part.keys {
             self.keys.push_page(&[Section::Keys], page.start, page.keys);
             self.key_counts.push_page(&[Section::KeyCounts], page.start, page.counts);
@@ -111,6 +120,27 @@ impl ContigWriter {
         self.contig.index.push_saturated_intervals(&part.saturated_intervals, 0);
     }
 
+    fn add_region_counts(&mut self, PartRegionCounts { unfiltered, passing, min_page_size }: &PartRegionCounts) {
+        if passing.is_some() && self.passing_region_counts_encoder.is_none() {
+            self.passing_region_counts_encoder = Some(self.region_counts_encoder.clone());
+        }
+        let index = &mut self.contig.index;
+        for page in self.region_counts_encoder.encode_part(unfiltered, 0, *min_page_size) {
+            index.push_region_totals(false, page.totals);
+            let mut sections: &[_] = &[Section::RegionCounts];
+            if self.passing_region_counts_encoder.is_none() {
+                index.push_region_totals(true, page.totals);
+                sections = &[Section::RegionCounts, Section::PassingRegionCounts];
+            }
+            self.region_counts[0].push_page(sections, page.start, page.content);
+        }
+        let Some(encoder) = &mut self.passing_region_counts_encoder else { return };
+        for page in encoder.encode_part(passing.as_ref().unwrap_or(unfiltered), 0, *min_page_size) {
+            index.push_region_totals(true, page.totals);
+            self.region_counts[1].push_page(&[Section::PassingRegionCounts], page.start, page.content);
+        }
+    }
+
     fn add_dosages(&mut self, start: u64) {
         let [unfiltered, passing] = &self.dosages;
         // Once the two differ they always do, so the shared pages of a section precede its others.
@@ -123,9 +153,11 @@ impl ContigWriter {
     }
 
     fn write_runs(&mut self, output: &mut CountingWriter<impl Write>, min_size: usize) -> io::Result<()> {
+        let Self { keys, key_counts, counts, calls, passing_dosages, region_counts: [unfiltered, passing], .. } = self;
+        // A run for `pass_only` is written after the other one, which has the first pages of both sections.
         let is_due =
-            [&self.keys, &self.key_counts, &self.counts, &self.calls, &self.calls].map(|run| run.size >= min_size);
-        let runs = [&mut self.keys, &mut self.key_counts, &mut self.counts, &mut self.calls, &mut self.passing_dosages];
+            [&keys, &key_counts, &counts, &calls, &calls, &unfiltered, &unfiltered].map(|run| run.size >= min_size);
+        let runs = [keys, key_counts, counts, calls, passing_dosages, unfiltered, passing];
         for (run, _) in runs.into_iter().zip(is_due).filter(|&(_, is_due)| is_due) {
             for page in std::mem::take(run).pages {
                 let location = output.write_page(&page.content)?;
@@ -173,6 +205,9 @@ impl<W: Write> SummaryWriter<W> {
             next_position: 0,
             dosages: [(); 2].map(|()| Dosages::new(strata.number_count())),
             saturation: [(); 2].map(|()| SaturationTracker::new(&strata)),
+            region_counts_encoder: RegionCountsEncoder::new(strata.number_count()),
+            passing_region_counts_encoder: None,
+            region_counts: Default::default(),
             contig: PagedContig::new(strata),
             occupied_intervals: Vec::new(),
             keys: Run::default(),

@@ -68,9 +68,9 @@ impl Query {
         sources: &[PageSource<'_>],
         files: &[Bytes],
         operation: &Operation,
+        mut precision: Precision,
     ) -> Result<(TaskAnswer, PagePlan)> {
         let evaluator = self.create_evaluator();
-        let mut precision = Precision::predict(&evaluator, operation);
         loop {
             let plan = PagePlan::new(sources, &evaluator, operation, precision);
             let mut pages = Vec::new();
@@ -99,7 +99,15 @@ impl Query {
             let contig = &head.contigs[&self.contig];
             sources.push(PageSource { contig, file: columns.map(|columns| &columns[index]) });
         }
-        self.answer_from_pages(&sources, files, operation)
+        self.answer_from_pages(&sources, files, operation, Precision::predict(&self.create_evaluator(), operation))
+    }
+
+    /// Answers from the summary of a dataset, as a task that is all of its work does.
+    pub fn answer_only_task(&self, file: &Bytes, operation: &Operation) -> Result<TaskAnswer> {
+        let head = PagedSummary::parse(file, file.len() as u64)?;
+        let sources = [PageSource { contig: &head.contigs[&self.contig], file: None }];
+        let precision = Precision::predict(&self.create_evaluator(), operation).with_counted_people();
+        Ok(self.answer_from_pages(&sources, std::slice::from_ref(file), operation, precision)?.0)
     }
 
     /// Returns the rows of `answer` with their baselines, or `None` for a row whose baseline the answer lacks.
@@ -150,7 +158,8 @@ pub fn write_summary(
             lines.push_rows(interval, builder);
             Ok::<_, ()>(())
         });
-        let part = part.unwrap();
+        let mut part = part.unwrap();
+        part.add_region_counts(strata).min_page_size = page_sizes[0];
         let occupied_intervals = part.list_occupied_intervals();
         writer.write_part(part, &occupied_intervals).unwrap();
     }

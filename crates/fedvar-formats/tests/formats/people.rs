@@ -292,6 +292,22 @@ impl Dataset {
         }
     }
 
+    /// Compares the count of a dataset's only task with that from sets. Returns whether RegionCounts pages gave it.
+    fn check_region_counts(&self, selection: Selection) -> bool {
+        let (query, operation) = (&self.summary_query, Operation::Count(selection));
+        let actual = query.answer_only_task(&self.summary, &operation).unwrap();
+        let has_counts = matches!(&actual, TaskAnswer::Region(answer) if answer.carrier_counts.is_some());
+        let expected = query.answer_from_summaries(std::slice::from_ref(&self.summary), None, &operation).unwrap().0;
+        let [actual, expected] = [actual, expected].map(|mut answer| {
+            query.create_evaluator().finish_answer(&operation, &[selection.interval], &mut answer);
+            let TaskAnswer::Region(mut answer) = answer else { panic!("{answer:?}") };
+            answer.count_people(false);
+            answer
+        });
+        assert_eq!(actual, expected, "{selection:?}");
+        has_counts
+    }
+
     fn check_groups(
         &self,
         operation: &Operation,
@@ -402,6 +418,22 @@ fn counts_of_mixed_datasets_equal_the_model() {
     assert!(decided_count.get() > 0);
 }
 
+#[test]
+fn region_counts_of_mixed_datasets_equal_the_counts_from_sets() {
+    let counted_region_count = Cell::new(0);
+    for_each_seed(150, |random| {
+        let dataset = Dataset::generate(random);
+        for _ in 0..40 {
+            let start = random.random_range(1..BASE_COUNT);
+            let interval = Interval::new(start, start + [0, 3, 20, 100, 400].choose(random).unwrap());
+            let min_position = *[0, 0, 0, start].choose(random).unwrap();
+            let has_counts = dataset.check_region_counts(Selection { interval, min_position });
+            counted_region_count.set(counted_region_count.get() + usize::from(has_counts));
+        }
+    });
+    assert!(counted_region_count.get() > 100, "{counted_region_count:?}");
+}
+
 /// Returns a dataset without groups whose summary has several pages in each section.
 fn find_paged_dataset(first_seed: u64) -> (Dataset, PagedSummary) {
     let datasets = (first_seed..).map(|seed| Dataset::generate(&mut ChaCha8Rng::seed_from_u64(seed)));
@@ -449,8 +481,16 @@ fn baseline_joins_equal_lines_without_alternate_allele() {
 /// Returns whether the head and every page of `summary` are valid.
 fn is_intact(summary: &[u8]) -> bool {
     let Ok(head) = PagedSummary::parse(summary, summary.len() as u64) else { return false };
-    let sections =
-        [Section::Keys, Section::KeyCounts, Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
+    let sections = [
+        Section::Keys,
+        Section::KeyCounts,
+        Section::Counts,
+        Section::Calls,
+        Section::Dosages,
+        Section::PassingDosages,
+        Section::RegionCounts,
+        Section::PassingRegionCounts,
+    ];
     let mut pages =
         head.contigs.values().flat_map(|contig| sections.map(|section| contig.index.iter_pages(section, 0))).flatten();
     pages.all(|page| {

@@ -86,6 +86,8 @@ struct ContigMerge<'a> {
     newly_excluded: Option<Group>,
     /// The [`StaleData::intervals`], and the kept people whose calls in them are current.
     stale_data: Option<(&'a [Interval], SampleSet)>,
+    /// The summary is that of a dataset, and not of one file.
+    is_dataset: bool,
 }
 
 impl<'a> Merge<'a> {
@@ -253,7 +255,9 @@ impl<'a> Merge<'a> {
             (!people.is_empty()).then(|| Group::new(people, &old.strata))
         });
         let files_page = encode_files_page(key, &self.coverage, self.iter_contig_files(key));
-        let contig = Arc::new(ContigMerge { key, strata, files, files_page, previous, newly_excluded, stale_data });
+        let is_dataset = self.assignment.is_some();
+        let contig =
+            Arc::new(ContigMerge { key, strata, files, files_page, previous, newly_excluded, stale_data, is_dataset });
         let create_part = |interval| Part { contig: contig.clone(), interval, chunks: Vec::new() };
         let mut parts = intervals.into_iter().map(create_part).collect_vec();
         for entry in chunks {

@@ -88,6 +88,9 @@ impl Part<'_> {
                 part.add_high_quality_calls(strata, spans, add_rows)
             })?;
         }
+        if self.contig.is_dataset {
+            part.add_region_counts(strata);
+        }
         let (mut clusters, mut long_intervals) = (Vec::new(), Vec::new());
         visit_all_rows(&part.calls, Selection::starting_in(self.interval), |row| {
             match row.key.is_possible() {

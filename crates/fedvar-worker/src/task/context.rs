@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fedvar_evaluate::{EvaluationOptions, Evaluator, Group, TotalsKey, Unsupported};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::task::{Lookup, Operation, TaskAnswer, TaskError};
+use fedvar_protocol::task::{Lookup, Operation, Selection, TaskAnswer, TaskError};
 use futures::future::try_join_all;
 
 use crate::dataset::LoadedContig;
@@ -64,6 +64,8 @@ pub(crate) struct TaskContext {
     pub groups: Option<Arc<[Group]>>,
     pub options: Arc<EvaluationOptions>,
     pub usage: Arc<SourceUsage>,
+    /// The selection that is all of the dataset's work, so that its count needs no set of carriers.
+    pub counted_selection: Option<Selection>,
 }
 
 impl TaskContext {

@@ -230,6 +230,7 @@ impl Execution<'_> {
             groups,
             options: self.task.options.clone(),
             usage: self.usage.clone(),
+            counted_selection: None,
         }
     }
 
@@ -315,7 +316,8 @@ impl Execution<'_> {
         {
             filter.load_models(|transcript| reference.translate_transcript(&self.task.contig, transcript)?.ok());
         }
-        let context = self.open_own_contig().await?;
+        let counted_selection = (*is_only_task && self.task.set_operation.is_none()).then_some(selection);
+        let context = TaskContext { counted_selection, ..self.open_own_contig().await? };
         let mut answer = match self.find_unrefined_hit(&context).await? {
             Some(answer) => answer,
             None if early_positions.is_empty() => answer_with_repeats(&context, operation).await?,

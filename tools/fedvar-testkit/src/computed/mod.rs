@@ -1,5 +1,6 @@
 //! What the profiles `full` and `consortium` share: summaries that a site computes on demand from one period.
 
+mod region_counts;
 pub(crate) mod summary;
 
 use std::fs;
@@ -16,7 +17,7 @@ use crate::consortium::ConsortiumSource;
 use crate::full::ComputedSource;
 
 pub(crate) const TEMPLATE_FILE_NAME: &str = "template.bin";
-const TEMPLATE_VERSION: u32 = 7;
+const TEMPLATE_VERSION: u32 = 8;
 pub(crate) const VERSION_FILE_NAME: &str = "00000001.fvs";
 pub(crate) const POINTER_FILE_NAME: &str = "latest";
 

@@ -1,7 +1,7 @@
 //! A computed dataset summary.
 //!
 //! Each contig is five runs of pages, as the writer makes them. It has a first part, and then repeats a second one, so
-//! the runs of any contig are prefixes of those of the longest.
+//! the runs of any contig are prefixes of those of the longest. Its RegionCounts pages follow those runs.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,6 +16,7 @@ use fedvar_site::Object;
 use serde::{Deserialize, Serialize};
 
 use super::copy_part;
+use super::region_counts::RegionCountsTemplate;
 
 const DOSAGE_SECTIONS: [Section; 2] = [Section::Dosages, Section::PassingDosages];
 
@@ -28,6 +29,7 @@ pub(crate) struct SummaryTemplate {
     shifts: BTreeMap<ContigKey, Vec<u64>>,
     /// For each checkpoint of the longest contig, the sizes and checksums of its vectors, which never repeat.
     dosage_pages: Vec<[PageLocation; 2]>,
+    region_counts: RegionCountsTemplate,
     description: Bytes,
 }
 
@@ -45,7 +47,8 @@ impl SummaryTemplate {
         shifts: BTreeMap<ContigKey, Vec<u64>>,
         description: Bytes,
     ) -> Self {
-        let mut template = Self { strata, parts, shifts, dosage_pages: Vec::new(), description };
+        let region_counts = RegionCountsTemplate::new(&strata, &parts, &shifts);
+        let mut template = Self { strata, parts, shifts, dosage_pages: Vec::new(), region_counts, description };
         let has_failing_rows = (template.parts.iter().flat_map(|part| &part.checkpoints))
             .any(|checkpoint| checkpoint.dosages[0] != checkpoint.dosages[1]);
         for part_index in 0..template.count_parts() {
@@ -134,7 +137,7 @@ impl Run {
     }
 }
 
-fn move_page(location: &PageLocation, offset: u64) -> PageLocation {
+pub(super) fn move_page(location: &PageLocation, offset: u64) -> PageLocation {
     PageLocation { range: location.range.start + offset..location.range.end + offset, checksum: location.checksum }
 }
 
@@ -181,11 +184,16 @@ fn build_runs(template: &SummaryTemplate) -> [Run; 5] {
     runs
 }
 
-/// The prefix of one run that belongs to one contig.
 struct Segment {
     offset: u64,
-    run_index: usize,
-    page_count: usize,
+    content: SegmentContent,
+}
+
+enum SegmentContent {
+    /// The prefix of one run that belongs to one contig.
+    Run { run_index: usize, page_count: usize },
+    /// The RegionCounts pages of one part.
+    Stored(Bytes),
 }
 
 pub(crate) struct ComputedSummary {
@@ -218,7 +226,12 @@ impl Object for ComputedSummary {
                 break;
             }
             let segment = &self.segments[self.segments.partition_point(|segment| segment.offset <= offset) - 1];
-            self.read_segment(segment, offset - segment.offset, &mut output);
+            match &segment.content {
+                &SegmentContent::Run { run_index, page_count } => {
+                    self.read_pages(&self.runs[run_index].0[..page_count], offset - segment.offset, &mut output)
+                }
+                SegmentContent::Stored(content) => copy_part(content, &mut (offset - segment.offset), &mut output),
+            }
         }
         Ok(())
     }
@@ -242,8 +255,13 @@ impl ComputedSummary {
                         &move_page(&page.location, offset),
                     );
                 }
-                segments.push(Segment { offset, run_index, page_count: pages.len() });
+                segments.push(Segment { offset, content: SegmentContent::Run { run_index, page_count: pages.len() } });
                 offset += pages.last().map_or(0, |page| page.location.range.end);
+            }
+            for content in template.region_counts.index_pages(&shifts, offset, index) {
+                let size = content.len() as u64;
+                segments.push(Segment { offset, content: SegmentContent::Stored(content) });
+                offset += size;
             }
             for (part_index, &shift) in shifts.iter().enumerate() {
                 let part = template.get_part(part_index);
@@ -266,8 +284,7 @@ impl ComputedSummary {
         Self { template, runs, segments, description_offset: offset, head, etag }
     }
 
-    fn read_segment(&self, segment: &Segment, mut offset: u64, output: &mut &mut [u8]) {
-        let pages = &self.runs[segment.run_index].0[..segment.page_count];
+    fn read_pages(&self, pages: &[RunPage], mut offset: u64, output: &mut &mut [u8]) {
         let pages = &pages[pages.partition_point(|page| page.location.range.end <= offset)..];
         offset -= pages[0].location.range.start;
         for page in pages {

@@ -172,6 +172,9 @@ fn answer_from_pages<'a>(
         if context.access.site.site.resident == Residency::Counts && context.access.dataset.has_dataset_summary() {
             precision = precision.prefer_counts(operation);
         }
+        if context.counted_selection == operation.get_selection() {
+            precision = precision.with_counted_people();
+        }
         loop {
             let mut plan = PagePlan::new(&sources, &evaluator, operation, precision);
             let size = plan.measure_size();
