@@ -105,6 +105,8 @@ pub struct WorkerTuning {
     pub caches_shard_rows: bool,
     /// Keeps the sums of the common variants of annotations (journal/annotating-files.md).
     pub caches_common_sums: bool,
+    /// Counts regions from RegionCounts pages. Off gives the cost of summaries without them (journal/region-counts.md).
+    pub reads_region_counts: bool,
     /// A variant with fewer carriers is never common. Only tests lower it, because a rare variant can identify a patient.
     pub min_common_carrier_count: u16,
     /// Off, a small region is read like a medium one. Tests turn it off, so that small files get cached shards.
@@ -143,6 +145,7 @@ impl Default for WorkerTuning {
             caches_shard_totals: true,
             caches_shard_rows: true,
             caches_common_sums: true,
+            reads_region_counts: true,
             min_common_carrier_count: 20,
             reads_small_regions_directly: true,
             shares_scans: true,

@@ -35,6 +35,7 @@ pub(crate) struct WorkerMetrics {
     pub key_bytes: Gauge,
     pub resident_page_hits: Counter,
     pub resident_count_bytes: Gauge,
+    pub region_count_hits: Counter,
 }
 
 /// Registers one series for each of the `values` of `label`.
@@ -88,6 +89,8 @@ impl WorkerMetrics {
         let (key_hits, key_bytes) = (Counter::default(), Gauge::default());
         registry.register("key_hits", "Lookups answered from resident keys", key_hits.clone());
         registry.register("key_bytes", "The part of the cache that resident keys hold", key_bytes.clone());
+        let region_count_hits = Counter::default();
+        registry.register("region_count_hits", "Counts answered from RegionCounts pages", region_count_hits.clone());
         let (resident_page_hits, resident_count_bytes) = (Counter::default(), Gauge::default());
         registry.register(
             "resident_page_hits",
@@ -132,6 +135,7 @@ impl WorkerMetrics {
             key_bytes,
             resident_page_hits,
             resident_count_bytes,
+            region_count_hits,
         }
     }
 }

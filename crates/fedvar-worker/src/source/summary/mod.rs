@@ -172,7 +172,7 @@ fn answer_from_pages<'a>(
         if context.access.site.site.resident == Residency::Counts && context.access.dataset.has_dataset_summary() {
             precision = precision.prefer_counts(operation);
         }
-        if context.counted_selection == operation.get_selection() {
+        if context.counted_selection == operation.get_selection() && context.get_worker().tuning.reads_region_counts {
             precision = precision.with_counted_people();
         }
         loop {
@@ -198,7 +198,12 @@ fn answer_from_pages<'a>(
                 plan.answer(&set.list_sources(context).0, &context.create_evaluator(), &operation, &pages)
             });
             match outcome.await? {
-                Ok(PlanOutcome::Answer(answer)) => return Ok(answer),
+                Ok(PlanOutcome::Answer(answer)) => {
+                    if matches!(&answer, TaskAnswer::Region(answer) if answer.carrier_counts.is_some()) {
+                        context.get_worker().metrics.region_count_hits.inc();
+                    }
+                    return Ok(answer);
+                }
                 Ok(PlanOutcome::Replan(next_precision)) => precision = next_precision,
                 Err(error) => {
                     let dataset = context.access.dataset.definition.id.to_string();

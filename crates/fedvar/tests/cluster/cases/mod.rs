@@ -89,6 +89,11 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
     },
     dataset_summaries: DATASET_SUMMARIES,
     dataset_summaries_with_sheets: AnswerPath { source: DataSource::DatasetSummaryWithSheet, ..DATASET_SUMMARIES },
+    region_counts: AnswerPath {
+        tuning: &["worker.reads_region_counts=true"],
+        shares: &[MinShare(REGION_COUNT_HITS, "present region", 99)],
+        ..DATASET_SUMMARIES
+    },
     resident_keys: AnswerPath {
         tuning: &["worker.keeps_resident_keys=true", "worker.caches_windows=true"],
         warm_up: WarmUp::WaitForKeys,

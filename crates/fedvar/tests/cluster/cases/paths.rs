@@ -52,6 +52,7 @@ pub const SHARD_TOTAL_HITS: Metric = "fedvar_worker_shards_total{source=\"cache\
 pub const SHARD_ROW_HITS: Metric = "fedvar_worker_row_hits_total";
 pub const KEY_HITS: Metric = "fedvar_worker_key_hits_total";
 pub const RESIDENT_PAGE_HITS: Metric = "fedvar_worker_resident_page_hits_total";
+pub const REGION_COUNT_HITS: Metric = "fedvar_worker_region_count_hits_total";
 pub const PROBED_DATASETS: Metric = "fedvar_worker_probed_datasets_total";
 pub const ANSWERED_DATASETS: Metric = "fedvar_worker_probed_datasets_total{outcome=\"answered\"";
 pub const HOT_BLOCK_ANSWERS: Metric = "fedvar_hot_block_answers_total";
@@ -87,6 +88,7 @@ pub const WITHOUT_FAST_PATHS: &[&str] = &[
     "worker.caches_shard_totals=false",
     "worker.caches_shard_rows=false",
     "worker.keeps_resident_keys=false",
+    "worker.reads_region_counts=false",
     "query.probes_datasets=false",
     "query.hot_block_query_count=1000000",
 ];
