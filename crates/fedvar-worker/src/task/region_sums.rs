@@ -83,8 +83,7 @@ impl<'a> RegionSummer<'a> {
         let regions_on_x = list_regions_on_x(&definition.assembly, evaluator.contig);
         regions_on_x.iter().all(|region| !region.on_x.overlaps(*interval)).then_some(())?;
         let max_size = self.remaining_size.min(MAX_INLINE_SIZE as u64);
-        let (mut answer, size) =
-            answer_from_cached_pages(&self.worker.cache, dataset, &evaluator, &self.operation, max_size)?;
+        let (mut answer, size) = answer_from_cached_pages(self.worker, dataset, &evaluator, &self.operation, max_size)?;
         self.remaining_size -= size;
         evaluator.finish_answer(&self.operation, &[*interval], &mut answer);
         let TaskAnswer::Region(answer) = &mut answer else { unreachable!("a selection has a region answer") };

@@ -5,26 +5,36 @@ use fedvar_evaluate::Evaluator;
 use fedvar_formats::summary::{PagePlan, PageSource, PagedSummary, PlanOutcome, Precision};
 use fedvar_protocol::task::{Operation, TaskAnswer};
 
-use crate::cache::{Cache, CacheKey};
+use super::record_region_count;
+use crate::cache::CacheKey;
 use crate::dataset::LoadedDataset;
+use crate::worker::Worker;
 
 /// Returns the answer and the size of its pages, or `None` unless the first plan has only cached pages of at most
-/// `max_size` bytes, and suffices. It never waits, and reads nothing.
+/// `max_size` bytes, and suffices. It never waits, and reads nothing. `operation` is all of the dataset's work.
 pub(crate) fn answer_from_cached_pages(
-    cache: &Cache,
+    worker: &Worker,
     dataset: &LoadedDataset,
     evaluator: &Evaluator<'_>,
     operation: &Operation,
     max_size: u64,
 ) -> Option<(TaskAnswer, u64)> {
+    let cache = &worker.cache;
     let summary = cache.get_value::<PagedSummary>(dataset, CacheKey::SummaryHead { file_number: 0 })?;
     let sources = [PageSource { contig: summary.contigs.get(evaluator.contig)?, file: None }];
-    let plan = PagePlan::new(&sources, evaluator, operation, Precision::predict(evaluator, operation));
+    let mut precision = Precision::predict(evaluator, operation);
+    if worker.tuning.reads_region_counts {
+        precision = precision.with_counted_people();
+    }
+    let plan = PagePlan::new(&sources, evaluator, operation, precision);
     let size = Some(plan.measure_size()).filter(|&size| size <= max_size)?;
     let find_page = |offset| cache.get_value::<Bytes>(dataset, CacheKey::SummaryPage { file_number: 0, offset });
     let pages = plan.reads.iter().map(|read| Some(Bytes::clone(&*find_page(read.range.start)?)));
     match plan.answer(&sources, evaluator, operation, &pages.collect::<Option<Vec<_>>>()?).ok()? {
-        PlanOutcome::Answer(answer) => Some((answer, size)),
+        PlanOutcome::Answer(answer) => {
+            record_region_count(worker, &answer);
+            Some((answer, size))
+        }
         PlanOutcome::Replan(_) => None,
     }
 }

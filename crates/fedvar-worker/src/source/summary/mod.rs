@@ -22,6 +22,7 @@ use self::pages::{PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
 use crate::source::versions::ObjectKind;
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, PartAnswer, TaskContext};
+use crate::worker::Worker;
 
 /// An operation on more files than this waits for a job permit before it loads their heads.
 const MAX_UNQUEUED_FILE_COUNT: usize = 4;
@@ -199,9 +200,7 @@ fn answer_from_pages<'a>(
             });
             match outcome.await? {
                 Ok(PlanOutcome::Answer(answer)) => {
-                    if matches!(&answer, TaskAnswer::Region(answer) if answer.carrier_counts.is_some()) {
-                        context.get_worker().metrics.region_count_hits.inc();
-                    }
+                    record_region_count(context.get_worker(), &answer);
                     return Ok(answer);
                 }
                 Ok(PlanOutcome::Replan(next_precision)) => precision = next_precision,
@@ -213,6 +212,12 @@ fn answer_from_pages<'a>(
         }
     };
     answer.boxed()
+}
+
+fn record_region_count(worker: &Worker, answer: &TaskAnswer) {
+    if matches!(answer, TaskAnswer::Region(answer) if answer.carrier_counts.is_some()) {
+        worker.metrics.region_count_hits.inc();
+    }
 }
 
 /// Returns `None` for lookups, and for a region that overlaps the contig's extent in less than two bases.

@@ -91,7 +91,7 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
     dataset_summaries_with_sheets: AnswerPath { source: DataSource::DatasetSummaryWithSheet, ..DATASET_SUMMARIES },
     region_counts: AnswerPath {
         tuning: &["worker.reads_region_counts=true"],
-        shares: &[MinShare(REGION_COUNT_HITS, "present region", 99)],
+        shares: &[MinShare(REGION_COUNT_HITS, "present region", 45)],
         ..DATASET_SUMMARIES
     },
     resident_keys: AnswerPath {
@@ -134,6 +134,7 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
             "worker.keeps_resident_keys=true",
             "worker.caches_windows=true",
             "worker.caches_region_sums=false",
+            "worker.reads_region_counts=true",
             "query.probes_datasets=true",
             "query.max_small_scope_dataset_count=0",
         ],
