@@ -46,7 +46,9 @@ pub use answer::{
 };
 pub use baseline::{Baseline, BaselineCursor};
 pub use baseline_sum::{BaselineSum, sum_baselines};
-pub use block::{Block, BlockTotals, ClassMembers, Detail, Row, RowReader, SliceTotals, StrataMapping, Totals};
+pub use block::{
+    Block, BlockMasker, BlockTotals, ClassMembers, Detail, Row, RowReader, SliceTotals, StrataMapping, Totals,
+};
 pub use build::{
     BlockBuilder, BlockOptions, CallSpans, CalledSpan, FileColumns, Line, SampleNumbering, sort_by_integer,
 };

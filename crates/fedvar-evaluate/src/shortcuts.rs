@@ -6,6 +6,7 @@
 use crate::evaluate::Evaluator;
 use crate::operation::EvaluationOptions;
 use crate::quality::CallFilter;
+use crate::strata::Group;
 
 /// A source has no exact answer for the query's options, so a source with more detail must answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +87,18 @@ impl Evaluator<'_> {
     #[inline]
     pub fn uses_stored_people(&self) -> bool {
         self.groups.is_none() && self.uses_stored_strata()
+    }
+
+    /// Returns the withdrawn people if the query counts exactly all others, and each stratum has one of those. Its counts
+    /// are then the stored ones minus theirs.
+    pub fn select_withdrawn_people(&self) -> Result<&Group, Unsupported> {
+        let Some([Group { person_counts, withdrawn: Some(withdrawn), people: _ }]) = self.groups else {
+            return Err(Unsupported);
+        };
+        let mut counts = person_counts.iter().zip(&withdrawn.person_counts).zip(self.strata.person_counts());
+        let is_remainder =
+            counts.all(|((&count, withdrawn_count), &total)| count > 0 && count + withdrawn_count == total);
+        if is_remainder && self.uses_stored_strata() { Ok(withdrawn) } else { Err(Unsupported) }
     }
 
     /// Checks that the counts beside the keys are the query's.

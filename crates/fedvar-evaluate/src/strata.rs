@@ -490,17 +490,40 @@ impl Strata {
             return vec![people.count_samples() as u32];
         }
         let mut person_counts = vec![0; self.person_counts.len()];
+        self.visit_strata_of(people, |_, stratum| person_counts[stratum as usize] += 1);
+        person_counts
+    }
+
+    /// Visits each of `people` who is in a stratum, with that stratum, in ascending order.
+    pub(crate) fn visit_strata_of(&self, people: &SampleSet, mut visit: impl FnMut(u32, u32)) {
         let (mut runs, mut stratum, mut run_end) = (self.definition.runs.iter(), NO_STRATUM, 0u32);
         people.as_members().for_each(|person| {
             while person >= run_end {
                 let &(next_stratum, length) = runs.next().unwrap_or(&(NO_STRATUM, u32::MAX));
                 (stratum, run_end) = (next_stratum, run_end.saturating_add(length));
             }
-            if let Some(count) = person_counts.get_mut(stratum as usize) {
-                *count += 1;
+            if stratum != NO_STRATUM {
+                visit(person, stratum);
             }
         });
-        person_counts
+    }
+
+    /// Returns the same strata without the people of `group`. They have no gaps, which a [`crate::ContigCoverage`] holds.
+    pub fn remove_people(&self, group: &Group) -> Self {
+        let (mut runs, mut people, mut position) = (Vec::new(), Vec::new(), 0);
+        group.people.as_members().for_each(|person| people.push(person));
+        let mut people = people.into_iter().peekable();
+        for &(stratum, length) in &self.definition.runs {
+            let end = position + length;
+            while let Some(person) = people.next_if(|&person| person < end) {
+                runs.extend([(stratum, person - std::mem::replace(&mut position, person + 1)), (NO_STRATUM, 1)]);
+            }
+            runs.push((stratum, end - std::mem::replace(&mut position, end)));
+        }
+        let StrataDefinition { profiles, sites_only_profiles, runs: _ } = &self.definition;
+        let definition =
+            StrataDefinition { profiles: profiles.clone(), sites_only_profiles: sites_only_profiles.clone(), runs };
+        definition.try_into().expect("both strata have the same numbers")
     }
 }
 

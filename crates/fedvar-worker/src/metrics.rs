@@ -36,6 +36,7 @@ pub(crate) struct WorkerMetrics {
     pub resident_page_hits: Counter,
     pub resident_count_bytes: Gauge,
     pub region_count_hits: Counter,
+    pub masked_pages: Counter,
 }
 
 /// Registers one series for each of the `values` of `label`.
@@ -102,6 +103,12 @@ impl WorkerMetrics {
             "The part of the cache that resident counts hold",
             resident_count_bytes.clone(),
         );
+        let masked_pages = Counter::default();
+        registry.register(
+            "masked_pages",
+            "Calls pages from which withdrawn people were subtracted",
+            masked_pages.clone(),
+        );
         let pending_tasks = register_series(registry, ("pending_tasks", "Tasks in progress"), "class", CLASS_NAMES);
         let [tasks, failed_tasks, requested_bytes, decode_microseconds] = [
             ("tasks", "Tasks received"),
@@ -136,6 +143,7 @@ impl WorkerMetrics {
             resident_page_hits,
             resident_count_bytes,
             region_count_hits,
+            masked_pages,
         }
     }
 }

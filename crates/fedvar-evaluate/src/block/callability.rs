@@ -34,7 +34,7 @@ impl Block {
         })
     }
 
-    fn get_stored_tracks(&self) -> Result<Tracks, EvaluateError> {
+    pub(super) fn get_stored_tracks(&self) -> Result<Tracks, EvaluateError> {
         Ok(Tracks { interval: self.interval, bytes: self.content.slice_ref(self.split_content()?.1) })
     }
 
@@ -181,19 +181,43 @@ impl Block {
         Ok(())
     }
 
-    /// Visits the changes up to the end of `interval` in order, without the transient ones before it.
+    /// Does [`Self::visit_encoded_changes`], and decodes each set.
     fn visit_sets(
         &self,
         interval: Interval,
         number_count: u32,
-        mut visit: impl FnMut(ChangedSet<'_>) -> Option<()>,
+        mut visit: impl FnMut(ChangedSet<Members<'_>>) -> Option<()>,
+    ) -> Result<(), EvaluateError> {
+        let mut decoder = SetDecoder::default();
+        self.visit_encoded_changes(
+            interval,
+            number_count,
+            |ChangedSet { position, callability, is_transient, people }| {
+                let people = match &people {
+                    EncodedPeople::One(person) => Members::List(std::slice::from_ref(person)),
+                    &(EncodedPeople::Set(mut set) | EncodedPeople::RowSet { mut set, .. }) => {
+                        decoder.decode_set(&mut set, number_count)?
+                    }
+                };
+                visit(ChangedSet { position, callability, is_transient, people })
+            },
+        )
+    }
+
+    /// Visits the changes up to the end of `interval` in order, without the transient ones before it.
+    #[inline]
+    pub(super) fn visit_encoded_changes(
+        &self,
+        interval: Interval,
+        number_count: u32,
+        mut visit: impl FnMut(ChangedSet<EncodedPeople<'_>>) -> Option<()>,
     ) -> Result<(), EvaluateError> {
         let (rows, mut input) = self.split_content()?;
         if !input.is_empty() && self.detail < Detail::Calls {
             return Err(EvaluateError::NeedsDetail(Detail::Calls));
         }
-        let (mut decoder, mut position) = (SetDecoder::default(), self.interval.start);
-        let mut read_sets = || {
+        let mut position = self.interval.start;
+        let mut read_changes = || {
             while !input.is_empty() {
                 let code = read_varint(&mut input)?;
                 position = position.checked_add(code >> DISTANCE_SHIFT)?;
@@ -202,33 +226,40 @@ impl Block {
                 }
                 let (callability, is_transient) =
                     (Callability::decode(code as u8, &mut input)?, code & IS_TRANSIENT != 0);
-                let (mut set, mut person) = (input, None);
+                let mut people = EncodedPeople::Set(input);
                 if code & IS_ONE_PERSON != 0 {
-                    person = Some(read_varint_u32(&mut input).filter(|&person| person < number_count)?);
+                    people = EncodedPeople::One(read_varint_u32(&mut input).filter(|&person| person < number_count)?);
                 } else if read_byte_string(&mut input)?.is_empty() {
-                    set = rows.input.get(usize::try_from(read_varint(&mut input)?).ok()?..)?;
+                    let offset = usize::try_from(read_varint(&mut input)?).ok()?;
+                    people = EncodedPeople::RowSet { offset, set: rows.input.get(offset..)? };
                 }
-                if is_transient && position < interval.start {
-                    continue;
+                if !is_transient || position >= interval.start {
+                    visit(ChangedSet { position, callability, is_transient, people })?;
                 }
-                let people = match &person {
-                    Some(person) => Members::List(std::slice::from_ref(person)),
-                    None => decoder.decode_set(&mut set, number_count)?,
-                };
-                visit(ChangedSet { position, callability, is_transient, people })?;
             }
             Some(())
         };
-        read_sets().ok_or_else(|| self.describe_malformed())
+        read_changes().ok_or_else(|| self.describe_malformed())
     }
 }
 
-struct ChangedSet<'a> {
-    position: u64,
-    callability: Callability,
+pub(super) struct ChangedSet<P> {
+    pub position: u64,
+    pub callability: Callability,
     /// The next base has each person's earlier callability again.
-    is_transient: bool,
-    people: Members<'a>,
+    pub is_transient: bool,
+    pub people: P,
+}
+
+/// The people of a change. A slice starts with their set.
+pub(super) enum EncodedPeople<'a> {
+    One(u32),
+    Set(&'a [u8]),
+    /// The set is also that of a class, at `offset` in the encoded rows.
+    RowSet {
+        offset: usize,
+        set: &'a [u8],
+    },
 }
 
 /// Appends the encoded changes of `input` with a copy of each set that they share with `encoded_rows`.
@@ -264,7 +295,10 @@ struct ChangeReader<F> {
 
 impl<F: FnMut(u64, u32, Callability, Callability)> ChangeReader<F> {
     /// Returns `None` if a person has several transient changes at one position.
-    fn apply_set(&mut self, ChangedSet { position, callability, is_transient, people }: ChangedSet<'_>) -> Option<()> {
+    fn apply_set(
+        &mut self,
+        ChangedSet { position, callability, is_transient, people }: ChangedSet<Members<'_>>,
+    ) -> Option<()> {
         if position > self.position {
             self.revert_people();
             self.position = position;

@@ -3,6 +3,7 @@
 //! `docs/internals/summary-format.md` describes the encoding. Positions are relative, so a block can be moved.
 
 mod callability;
+mod masking;
 mod refinement;
 mod row;
 mod slices;
@@ -16,6 +17,7 @@ use fedvar_genome::varint::{read_byte_string, read_varint};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::callability::{DISTANCE_SHIFT, IS_ONE_PERSON, IS_TRANSIENT, ROW_SET_MARKER};
+pub use self::masking::BlockMasker;
 pub use self::refinement::StrataMapping;
 pub(crate) use self::row::REMAINDER_MARKER;
 pub use self::row::{ClassMembers, Row, RowReader};

@@ -100,6 +100,57 @@ impl SetDecoder {
     }
 }
 
+/// Finds the members of encoded sets that are in a mask with few people.
+pub(crate) struct SetFilter<'a> {
+    mask: &'a SampleSet,
+    sample_count: u32,
+    /// The index and the bits of each word of `mask` that is not 0.
+    words: Vec<(usize, u64)>,
+    decoder: SetDecoder,
+}
+
+impl<'a> SetFilter<'a> {
+    pub fn new(mask: &'a SampleSet, sample_count: u32) -> Self {
+        let words = mask.0.iter().copied().enumerate().filter(|&(_, word)| word != 0).collect();
+        Self { mask, sample_count, words, decoder: SetDecoder::default() }
+    }
+
+    /// Appends those of the set at the start of `input` in ascending order, and advances past it. Returns `None` if it
+    /// is malformed.
+    #[inline]
+    pub fn append_members(&mut self, input: &mut &[u8], members: &mut Vec<u32>) -> Option<()> {
+        let mut set = *input;
+        match read_byte_string(input)?.split_first()? {
+            (&SPARSE_TAG, gaps) => {
+                // As in `insert_gaps`, no load waits for a length.
+                let (mut number, mut shift) = (0u64, 0);
+                for &byte in gaps {
+                    let is_last = u64::from(byte < 0x80);
+                    number = number.wrapping_add(u64::from(byte & 0x7f).wrapping_shl(shift));
+                    if self.mask.0.get((number / 64) as usize).is_some_and(|word| word >> (number % 64) & is_last != 0)
+                    {
+                        members.push(number as u32);
+                    }
+                    (number, shift) = (number.wrapping_add(is_last), shift.wrapping_add(7) * u32::from(byte >> 7));
+                }
+                (shift == 0 && number <= self.sample_count.into()).then_some(())?;
+            }
+            (&DENSE_TAG, bitmap) => {
+                let (words, []) = bitmap.as_chunks::<8>() else { return None };
+                for &(index, mask) in &self.words {
+                    let word = words.get(index).map_or(0, |&word| u64::from_le_bytes(word));
+                    for_each_set_bit(&[word & mask], |bit| members.push(64 * index as u32 + bit));
+                }
+            }
+            _ => self
+                .decoder
+                .decode_set(&mut set, self.sample_count)?
+                .for_each_in(self.mask, |number| members.push(number)),
+        }
+        Some(())
+    }
+}
+
 /// Appends what [`SampleSet::encode`] does for the ascending, distinct `numbers`.
 pub fn encode_list(numbers: &[u32], output: &mut Vec<u8>) {
     let word_count = numbers.last().map_or(0, |&number| number as usize / 64 + 1);

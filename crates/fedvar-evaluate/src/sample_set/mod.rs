@@ -4,6 +4,7 @@ mod codec;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::codec::SetFilter;
 pub use self::codec::{SetDecoder, encode_list};
 
 /// Bounds the bitmap that decoding allocates to 8 MiB.

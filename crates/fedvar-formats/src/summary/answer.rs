@@ -87,11 +87,8 @@ impl<'a> LoadedPlan<'a> {
         }
         if !self.plan.has_totals() {
             let mut answer = evaluator.evaluate(operation, &blocks)?;
-            if let (Operation::Rows(selection), TaskAnswer::Region(answer), Ok(totals)) =
-                (operation, &mut answer, evaluator.select_shared_totals())
-                && let [PageSource { contig, file: None }] = self.sources
-            {
-                answer.saturated_intervals = contig.list_saturated_intervals(selection.interval, totals.pass_only);
+            if let [PageSource { contig, file: None }] = self.sources {
+                contig.add_saturated_intervals(evaluator, operation, &mut answer);
             }
             return Ok(Some(answer));
         }

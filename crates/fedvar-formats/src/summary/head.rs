@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use fedvar_evaluate::Strata;
+use fedvar_evaluate::{Evaluator, Operation, Strata, TaskAnswer};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::Digest;
@@ -44,10 +44,20 @@ impl PagedContig {
         Self { strata, extent: None, index: ContigIndex::default(), files_page: None }
     }
 
-    /// Returns intervals, ending in `interval`, for which everybody carries a variant that starts there.
-    pub(super) fn list_saturated_intervals(&self, interval: Interval, pass_only: bool) -> Vec<Interval> {
-        let has_all_people = (0..self.strata.person_counts().len() as u32).all(|index| self.strata.has_records(index));
-        if has_all_people { self.index.list_saturated_intervals(interval, pass_only).collect() } else { Vec::new() }
+    /// Gives an `answer` with rows the intervals, ending among those, for which everybody carries a variant that starts there.
+    pub(super) fn add_saturated_intervals(
+        &self,
+        evaluator: &Evaluator<'_>,
+        operation: &Operation,
+        answer: &mut TaskAnswer,
+    ) {
+        if let (Operation::Rows(selection), TaskAnswer::Region(answer), Ok(totals)) =
+            (operation, answer, evaluator.select_shared_totals())
+            && (0..self.strata.person_counts().len() as u32).all(|index| self.strata.has_records(index))
+        {
+            answer.saturated_intervals =
+                self.index.list_saturated_intervals(selection.interval, totals.pass_only).collect();
+        }
     }
 
     /// Returns the bytes that a list of all rows fetches.

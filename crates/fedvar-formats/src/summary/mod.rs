@@ -9,6 +9,7 @@ mod dosages;
 mod head;
 mod index;
 mod long_intervals;
+mod masked_plan;
 mod occupancy;
 mod page;
 mod part;
@@ -30,6 +31,7 @@ pub use self::head::{
 };
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
 pub use self::long_intervals::find_long_intervals;
+pub use self::masked_plan::MaskedPlan;
 pub use self::page::{PageRead, PageSource};
 pub use self::part::{DosageCheckpoint, EncodedPart, PartRegionCounts};
 pub use self::plan::{PagePlan, Precision};

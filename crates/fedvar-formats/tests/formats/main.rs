@@ -5,6 +5,7 @@ mod evaluation;
 mod evidence_version;
 mod fixture;
 mod invalid_input;
+mod masked_pages;
 #[allow(dead_code, reason = "the cluster tests use the rest")]
 mod naive;
 mod people;

@@ -101,8 +101,8 @@ fn summarize(random: &mut ChaCha8Rng, files: &[(FileProfile, Vec<u32>)], records
 }
 
 /// A model in each of the forms that workers read.
-struct Dataset {
-    model: Model,
+pub struct Dataset {
+    pub model: Model,
     /// The people of each group of the query, without the withdrawn ones.
     groups: Vec<Vec<u32>>,
     /// Of the files with records, as are `columns` and `file_summaries`.
@@ -111,13 +111,13 @@ struct Dataset {
     file_summaries: Vec<Bytes>,
     /// Its strata exclude the withdrawn people.
     file_query: Query,
-    summary: Bytes,
+    pub summary: Bytes,
     /// Its groups exclude the withdrawn people.
-    summary_query: Query,
+    pub summary_query: Query,
 }
 
 impl Dataset {
-    fn generate(random: &mut ChaCha8Rng) -> Self {
+    pub fn generate(random: &mut ChaCha8Rng) -> Self {
         let mut model = Model::generate(random);
         for file in &mut model.files {
             if random.random_bool(0.3) {
@@ -364,7 +364,7 @@ fn check_rows(actual: Vec<(Variant, Option<VariantCounts>)>, expected: &[(Varian
     assert_eq!(expected.next(), None, "{context}");
 }
 
-fn create_query(model: &Model, strata: Arc<Strata>, groups: &[Vec<u32>]) -> Query {
+pub fn create_query(model: &Model, strata: Arc<Strata>, groups: &[Vec<u32>]) -> Query {
     let declarations = Declarations {
         call_sets: &[[true, false], [false, true], [true, true]].map(create_call_set),
         targets: model.dataset_targets.as_deref(),

@@ -58,6 +58,11 @@ pub(crate) enum CacheKey {
         file_number: u32,
         offset: u64,
     },
+    /// See [`fedvar_formats::summary::MaskedPlan`].
+    MaskedPage {
+        contig_number: u32,
+        start: u64,
+    },
     SliceTotals {
         offset: u64,
         totals: TotalsKey,

@@ -3,11 +3,13 @@
 pub(crate) mod cached;
 mod key_counts;
 mod keys;
+mod masked;
 pub(crate) mod pages;
 
 use std::sync::Arc;
 
 use fedvar_evaluate::Probe;
+use fedvar_formats::FormatError;
 use fedvar_formats::summary::{PagePlan, PageSource, PagedSummary, PlanOutcome, Precision};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::catalog::Residency;
@@ -18,6 +20,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use self::key_counts::count_in_key_pages;
 use self::keys::look_up_in_keys;
 pub(crate) use self::keys::probe_resident_pages;
+use self::masked::answer_from_masked_pages;
 use self::pages::{PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
 use crate::source::versions::ObjectKind;
@@ -176,6 +179,7 @@ fn answer_from_pages<'a>(
         if context.counted_selection == operation.get_selection() && context.get_worker().tuning.reads_region_counts {
             precision = precision.with_counted_people();
         }
+        let mut tries_masked_pages = evaluator.select_withdrawn_people().is_ok();
         loop {
             let mut plan = PagePlan::new(&sources, &evaluator, operation, precision);
             let size = plan.measure_size();
@@ -185,6 +189,11 @@ fn answer_from_pages<'a>(
             // A scan that reads all its rows would evict the totals that other scans use.
             let is_row_scan = context.access.site.context.class == WorkClass::Scan && !precision.uses_totals();
             let is_cached = context.may_cache() && context.get_worker().tuning.caches_windows && !is_row_scan;
+            if std::mem::take(&mut tries_masked_pages)
+                && let Some(answer) = Box::pin(answer_from_masked_pages(context, set, operation, is_cached)).await?
+            {
+                return Ok(answer);
+            }
             if let (Operation::Count(_), Ok(totals)) = (operation, evaluator.select_shared_totals())
                 && is_cached
                 && context.access.dataset.has_dataset_summary()
@@ -204,10 +213,7 @@ fn answer_from_pages<'a>(
                     return Ok(answer);
                 }
                 Ok(PlanOutcome::Replan(next_precision)) => precision = next_precision,
-                Err(error) => {
-                    let dataset = context.access.dataset.definition.id.to_string();
-                    return Err(DataFailure::InvalidSummary { dataset, cause: error.to_string() }.into());
-                }
+                Err(error) => return Err(describe_invalid_summary(context, &error)),
             }
         }
     };
@@ -218,6 +224,11 @@ fn record_region_count(worker: &Worker, answer: &TaskAnswer) {
     if matches!(answer, TaskAnswer::Region(answer) if answer.carrier_counts.is_some()) {
         worker.metrics.region_count_hits.inc();
     }
+}
+
+fn describe_invalid_summary(context: &TaskContext, error: &FormatError) -> TaskError {
+    let dataset = context.access.dataset.definition.id.to_string();
+    DataFailure::InvalidSummary { dataset, cause: error.to_string() }.into()
 }
 
 /// Returns `None` for lookups, and for a region that overlaps the contig's extent in less than two bases.

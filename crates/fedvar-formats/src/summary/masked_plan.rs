@@ -1,0 +1,107 @@
+//! Answers for the people who remain after a withdrawal, from Calls pages whose withdrawn people have been subtracted.
+//!
+//! Such a *masked page* has the size and the detail of a Counts page, so a cache can keep it in place of its Calls page.
+
+use bytes::Bytes;
+use fedvar_evaluate::{Block, BlockMasker, Detail, EvaluateError, Evaluator, Operation, TaskAnswer};
+use fedvar_genome::interval::Interval;
+
+use super::head::describe_invalid_summary;
+use super::{Page, PageRead, PagedContig, Section};
+use crate::Result;
+
+pub struct MaskedPlan {
+    /// Distinct, and ascending by offset.
+    pub reads: Vec<PageRead>,
+    /// Each Calls page, with its masked page if that is known.
+    calls_pages: Vec<(Page, Option<Bytes>)>,
+    /// Those that overlap a Calls page whose masked page is unknown.
+    counts_pages: Vec<Page>,
+}
+
+impl MaskedPlan {
+    /// Plans `operation` on a dataset's summary, or returns `None` if a [`super::PagePlan`] is necessary or cheaper.
+    /// `find_page` returns the known masked page with an interval.
+    pub fn new(
+        contig: &PagedContig,
+        evaluator: &Evaluator<'_>,
+        operation: &Operation,
+        mut find_page: impl FnMut(Interval) -> Option<Bytes>,
+    ) -> Option<Self> {
+        evaluator.select_withdrawn_people().ok()?;
+        let is_supported = contig.index.select_calls_section(evaluator.options.calls) == Section::Calls
+            && !contig.strata.has_version_4_blocks
+            && matches!(operation, Operation::Rows(_) | Operation::Lookup(_))
+            && Evaluator { groups: None, ..*evaluator }.predict_detail(operation) == Detail::Counts;
+        is_supported.then_some(())?;
+        let mut plan = Self { reads: Vec::new(), calls_pages: Vec::new(), counts_pages: Vec::new() };
+        for interval in evaluator.list_intervals(operation) {
+            for page in contig.index.list_pages(Section::Calls, interval) {
+                if plan.calls_pages.last().is_some_and(|(last_page, _)| *last_page == page) {
+                    continue;
+                }
+                let content = find_page(page.interval);
+                if content.is_none() {
+                    // A lookup needs too little of its page to pay for a second read.
+                    matches!(operation, Operation::Rows(_)).then_some(())?;
+                    plan.counts_pages.extend(contig.index.list_pages(Section::Counts, page.interval));
+                    plan.reads.push(PageRead::new(0, page.location.clone()));
+                }
+                plan.calls_pages.push((page, content));
+            }
+        }
+        plan.counts_pages.dedup();
+        plan.reads.extend(plan.counts_pages.iter().map(|page| PageRead::new(0, page.location.clone())));
+        plan.reads.sort_unstable_by_key(|read| (read.range.start, read.range.end));
+        plan.reads.dedup();
+        Some(plan)
+    }
+
+    /// Returns the bytes of all reads and known pages.
+    pub fn measure_size(&self) -> u64 {
+        let known_sizes = self.calls_pages.iter().flat_map(|(_, content)| content).map(|content| content.len() as u64);
+        self.reads.iter().map(|read| read.range.end - read.range.start).chain(known_sizes).sum()
+    }
+
+    /// Answers the planned `operation`, or returns `None` if it needs sets of people. `pages[n]` holds the verified bytes
+    /// of `reads[n]`. `keep_page` gets the interval and the content of each new masked page.
+    pub fn answer(
+        &self,
+        contig: &PagedContig,
+        evaluator: &Evaluator<'_>,
+        operation: &Operation,
+        pages: &[Bytes],
+        mut keep_page: impl FnMut(Interval, &Bytes),
+    ) -> Result<Option<TaskAnswer>> {
+        let withdrawn = evaluator.select_withdrawn_people().expect("the plan is for this evaluator");
+        let open_block = |Page { interval, location }: &Page, detail| {
+            let key = (location.range.start, location.range.end);
+            let index = self.reads.binary_search_by_key(&key, |read| (read.range.start, read.range.end));
+            Block::new(*interval, detail, pages[index.expect("the page was planned")].clone())
+        };
+        let counts = Vec::from_iter(self.counts_pages.iter().map(|page| open_block(page, Detail::Counts)));
+        let (mut masker, mut blocks) = (None, Vec::with_capacity(self.calls_pages.len()));
+        for (page, content) in &self.calls_pages {
+            if let Some(content) = content {
+                blocks.push(Block::new(page.interval, Detail::Counts, content.clone()));
+                continue;
+            }
+            let counts = &counts[counts.partition_point(|block| block.interval.end < page.interval.start)..];
+            let counts = &counts[..counts.partition_point(|block| block.interval.start <= page.interval.end)];
+            let masker = masker.get_or_insert_with(|| BlockMasker::new(evaluator.strata, withdrawn));
+            let block =
+                masker.mask_block(&open_block(page, Detail::Calls), counts).map_err(describe_invalid_summary)?;
+            keep_page(block.interval, &block.content);
+            blocks.push(block);
+        }
+        let evaluator = Evaluator { strata: &evaluator.strata.remove_people(withdrawn), groups: None, ..*evaluator };
+        match evaluator.evaluate(operation, &blocks) {
+            Ok(mut answer) => {
+                contig.add_saturated_intervals(&evaluator, operation, &mut answer);
+                Ok(Some(answer))
+            }
+            Err(EvaluateError::NeedsDetail(_)) => Ok(None),
+            Err(error) => Err(describe_invalid_summary(error)),
+        }
+    }
+}
