@@ -7,7 +7,7 @@ The fixes were made in parallel, each with the tests near it. Their first joint 
 | Shared names need consent | The harness, the summaries' lab and `test_questions.py` pass `allow_shared_names`. | Yes |
 | A withdrawal outlasts its dataset | The rule cases renew a site, and one test reinstates its person first. | Yes |
 | A summary of 0.2 has no second dataset at its site | The second dataset is at another site. | Yes |
-| A long run is related | Three fixtures avoid runs near their misses ([calls-124](bugs/calls-124-miss-in-a-run.md)). | Same expectations, easier data |
+| A long run is related | Three fixtures avoided runs near their misses, until [calls-124](bugs/calls-124-miss-in-a-run.md) was fixed. | Yes, since they are restored |
 | A copy-number witness is called at half of the bases | The people model counts each base. | Yes |
 | `trust_index` is uncounted in every region | The test reads the hit from `exists`. | Yes |
 | A possibly rare variant | The load driver accepts an inconclusive site if it has a variant that is rare with everybody as reference. | No: it accepts both answers there |

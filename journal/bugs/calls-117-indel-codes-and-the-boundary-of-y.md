@@ -8,8 +8,8 @@
 
 **What failed.** At first the dataset was named even if the query also had the bases after the boundary, where the allele is counted. An existing test showed it.
 
-**Still open.** A *region* in the repeat that lacks the position of the `I>D` record is absent. The record has no bases from which to derive an interval, and a region does not select it. `test_region_in_the_repeat_of_an_indel_code_is_not_absent` is expected to fail.
+**A region in the repeat** stayed absent if it lacked the record's position. Decoding now gives a record with `I` or `D` a possible interval: every tandem repeat at its position, with at least two copies of a unit of up to 49 bases. A margin of 49 bases, for a deletion of unknown length, was rejected: it would make regions inconclusive beside every such probe, also outside repeats. The first try had no effect, because the decoder takes any two single letters for an SNV. That path now compares both letters with the codes.
 
 **Cost.** One more read for a region in PAR1 or PAR2, in a dataset whose records on Y reach there.
 
-**Test.** `test_indel_code_is_related_anywhere_in_the_repeat` in `test_search_bounds.py`, and `test_allele_across_a_pseudoautosomal_boundary_is_uncounted_in_its_regions` in `test_uncounted_hits.py`.
+**Test.** `test_indel_code_is_related_anywhere_in_the_repeat` and `test_region_in_the_repeat_of_an_indel_code_is_not_absent` in `test_search_bounds.py`, and `test_allele_across_a_pseudoautosomal_boundary_is_uncounted_in_its_regions` in `test_uncounted_hits.py`.

@@ -10,10 +10,28 @@
 
 **What lost.** Storing the joined segments at decoding: pieces of a file are decoded independently, a query reads only the records near it, and a dataset's targets can change without a new summary. Treating every sole `0/0` as possible: each person who is split from a cohort has one at every site.
 
-**Cost.** Such a miss needs the carriers of the calls that overlap it, so keys no longer answer it. A region is examined part by part, so segments that only different tasks see are not joined.
+**Cost.** Such a miss needs the carriers of the calls that overlap it, so keys no longer answer it.
 
 Seven steps of rule cases had expected no effect of an earlier allele without an end. Four are inconclusive now, and the others leave that allele out with `min_position`.
 
 **Test.** `test_copy_number_calls.py`, and `test_structural_call_with_reads_and_reference_genotype_is_possible`.
 
-**Open.** A second tester showed that a cache's windows divide a region too, so a repeated query turns "absent", and that segments outside the region are not joined. One undivided join after a miss is the fix to try. `tests/coverage/test_remaining_cases.py` shows it.
+## Segments in different parts
+
+A second tester showed that the first fix joined only the segments of one part of a region. A cache's windows divide a region too, so a repeated query turned "absent". Segments outside the region were never read. A third case showed while fixing those: only a person's 32 longest calls were joined, so a deletion in 100 bins was absent.
+
+**Fix.** A part only notes its *seeds*: the existing segments that a lower bound of the filter could reject. After a miss, the task reads each seed's *reach* with the carriers, and joins once. The reach is the seed, the region of `min_reciprocal_overlap`, the way to `max_position` and `min_end`, and `min_length` on each side. A run must have a seed whose reach its ends overlap, so the verdict does not depend on which task has read what. All calls are joined, and a person who needs over 2 million steps has the variant.
+
+| Option | Why not |
+| --- | --- |
+| Send each part's segments to the coordinator | Carrier sets of every common deletion would cross the network, and calls outside the region would still be missing. |
+| One undivided lookup, as for composites | It builds one block of the whole interval, which for a contig of a joint file is unbounded. |
+| A fixed margin of 2.5 Mb | It reads 5 Mb for `min_length: 1000`, and still misses a longer variant. |
+
+**Cost.** Only a miss under such a filter, with a carried segment in its region, pays: its reaches are read a second time, and `min_length: 10000000` reads 20 Mb. Without a seed, the parts no longer need carriers.
+
+**Limit.** A region between two segments, which the caller states to be unchanged, is absent with any filter, as it is without one.
+
+**Test.** `test_segments_are_joined_across_the_parts_of_a_region` and `test_segments_outside_the_region_are_joined`.
+
+`Target::find_open_allele_positions` had outlived its rule. It only kept hot blocks from a gene's feature that starts after the gene, and is deleted.

@@ -12,4 +12,4 @@
 
 **Test.** `test_copy_number_calls.py`, `test_one_long_deletion_gives_no_structural_coverage` and `test_joint_file_needs_a_long_deletion_for_each_person`.
 
-**Open.** A second tester showed that `min_reciprocal_overlap` does not bound the length that a caller must resolve. `compute_end_distances` has that bound. `tests/coverage/test_remaining_cases.py` shows it.
+**A second case.** Another tester showed that only `max_length` bounded the length that a caller must resolve. The bound is now the least of that, the one from `min_reciprocal_overlap`, and the distance from `min_position` to `max_end`. `test_read_depth_caller_covers_no_deletion_below_its_bins` has each, beside its absent control.

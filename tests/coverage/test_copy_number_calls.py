@@ -1,5 +1,6 @@
 """A deletion is not absent where a carrier's calls show a part of it, or where no caller could have seen it."""
 
+import pytest
 from support.sources import check_verdicts, register_source, write_sources
 
 
@@ -46,6 +47,47 @@ def test_segments_of_one_person_can_be_one_deletion(federation):
     assert get_similar_verdict(federation, "chr1:1099500-1300400", min_reciprocal_overlap=0.5) == "absent"
 
 
+def register_deletions(federation, spans, is_summary=False):
+    names = [federation.write_vcf("P1", "P1", [format_deletion(*span) for span in spans])]
+    federation.add_dataset(*(write_sources(federation, names)[2] if is_summary else names))
+
+
+@pytest.mark.parametrize(
+    ("is_summary", "cache_ttl_s", "start", "length", "segment_count"),
+    [(False, 300, 1_100_000, 200_000, 5), (True, 0, 18_900_000, 2_600_000, 5), (False, 0, 1_100_000, 200_000, 100)],
+)
+def test_segments_are_joined_across_the_parts_of_a_region(
+    federation, is_summary, cache_ttl_s, start, length, segment_count
+):
+    federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": cache_ttl_s})
+    step = length // segment_count
+    spans = [(position, position + step - 200) for position in range(start, start + length, step)]
+    register_deletions(federation, spans, is_summary)
+    condition = {"variant_types": ["DEL"], "min_reciprocal_overlap": 0.8}
+    for kind in ("count", "count", "exists", "records"):
+        for end, expected in ((start + length, "inconclusive"), (start + 2 * length, "absent")):
+            result = federation.get_result(kind=kind, region=f"chr1:{start}-{end}", filter=condition)
+            assert result["verdict"] == expected, (kind, end)
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+def test_segments_outside_the_region_are_joined(federation, is_summary):
+    spans = [(100_000, 160_000), (165_000, 230_000), (235_000, 300_000), (900_000, 901_000)]
+    register_deletions(federation, spans, is_summary)
+    for region, condition, expected in (
+        ("90000-310000", {"min_length": 100_000}, "inconclusive"),
+        ("180000-200000", {"min_length": 100_000}, "inconclusive"),
+        ("110000-120000", {"min_length": 190_000}, "inconclusive"),
+        ("110000-120000", {"min_end": 290_000}, "inconclusive"),
+        ("280000-290000", {"max_position": 110_000}, "inconclusive"),
+        ("180000-200000", {"min_length": 210_000}, "absent"),
+        ("110000-120000", {"min_end": 310_000}, "absent"),
+        ("161000-164000", {"min_length": 100_000}, "absent"),
+        ("900000-901000", {"min_length": 100_000}, "absent"),
+    ):
+        assert get_similar_verdict(federation, f"chr1:{region}", **condition) == expected, (region, condition)
+
+
 def test_deletion_without_an_end_can_reach_a_later_region(federation):
     names = [federation.write_vcf("P1", "P1", ["chr1 90000 . N <DEL> . PASS . GT 0/1"])]
     for source in write_sources(federation, names):
@@ -60,6 +102,13 @@ def test_read_depth_caller_covers_no_deletion_below_its_bins(federation):
     verdicts = {name_deletion(110_000, 110_060): "inconclusive", name_deletion(110_000, 112_000): "absent"}
     check_verdicts(federation, [federation.write_vcf("P1", "P1", segments)], verdicts)
     assert get_similar_verdict(federation, "chr1:110000-112000", min_length=50, max_length=200) == "inconclusive"
+    for region, condition, expected in (
+        ("110000-110060", {"min_length": 50, "min_reciprocal_overlap": 0.5}, "inconclusive"),
+        ("110000-110060", {"min_length": 50, "min_position": 109_900, "max_end": 110_200}, "inconclusive"),
+        ("110000-112000", {"min_length": 50, "min_reciprocal_overlap": 0.5}, "absent"),
+        ("110000-110060", {"min_length": 50}, "absent"),
+    ):
+        assert get_similar_verdict(federation, f"chr1:{region}", **condition) == expected, (region, condition)
 
 
 def test_witness_of_a_deletion_is_called_at_half_of_it(federation):

@@ -9,52 +9,6 @@ from support.sources import write_sources
 from support.watches import Members
 
 
-def register_deletions(federation, spans, is_summary=False):
-    records = [f"chr1 {start} . N <DEL> . PASS SVTYPE=DEL;END={end} GT 0/1" for start, end in spans]
-    names = [federation.write_vcf("P1", "P1", records)]
-    federation.add_dataset(*(write_sources(federation, names)[2] if is_summary else names))
-
-
-def get_deletion_verdict(federation, region, kind="count", **condition):
-    return federation.get_result(kind=kind, region=region, filter={"variant_types": ["DEL"], **condition})["verdict"]
-
-
-@pytest.mark.parametrize(
-    ("is_summary", "cache_ttl_s", "start", "length"),
-    [(False, 300, 1_100_000, 200_000), (True, 0, 18_900_000, 2_600_000)],
-)
-@pytest.mark.known_bug("files-102", "segments are joined only within one task or window")
-def test_segments_are_joined_across_the_parts_of_a_region(federation, is_summary, cache_ttl_s, start, length):
-    federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": cache_ttl_s})
-    starts = range(start, start + length, length // 5)
-    register_deletions(federation, [(position, position + length // 5 - 200) for position in starts], is_summary)
-    verdicts = [
-        (kind, get_deletion_verdict(federation, f"chr1:{start}-{start + length}", kind, min_reciprocal_overlap=0.8))
-        for kind in ("count", "count", "exists", "records")
-    ]
-    assert verdicts[0] == ("count", "inconclusive")
-    check_promise(all(verdict != "absent" for _, verdict in verdicts), verdicts)
-
-
-@pytest.mark.known_bug("files-102", "segments outside the region are not joined")
-def test_segments_outside_the_region_are_joined(federation):
-    register_deletions(federation, [(100_000, 160_000), (165_000, 230_000), (235_000, 300_000)])
-    assert get_deletion_verdict(federation, "chr1:90000-310000", min_length=100_000) == "inconclusive"
-    verdict = get_deletion_verdict(federation, "chr1:180000-200000", min_length=100_000)
-    check_promise(verdict != "absent", verdict)
-
-
-@pytest.mark.known_bug("files-103", "an overlap does not bound the length that a caller must resolve")
-def test_reciprocal_overlap_bounds_the_length_that_a_caller_must_resolve(federation):
-    segments = [(1000, 300_000, ".", 2), (300_001, 305_000, "<DEL>", 1), (305_001, 399_000, ".", 2)]
-    records = [f"chr1 {start} . N {alt} . PASS END={end} GT:CN ./.:{count}" for start, end, alt, count in segments]
-    federation.add_dataset(federation.write_vcf("P1", "P1", records))
-    condition = {"min_length": 50, "min_reciprocal_overlap": 0.5}
-    assert get_deletion_verdict(federation, "chr1:110000-110060", **condition, max_length=200) == "inconclusive"
-    verdict = get_deletion_verdict(federation, "chr1:110000-110060", **condition)
-    check_promise(verdict != "absent", verdict)
-
-
 @pytest.mark.parametrize("is_summary", [False, True])
 @pytest.mark.known_bug("privacy-103", "a file of one contig can have one person of a group")
 def test_no_group_has_one_person_with_a_file_of_a_contig(federation, is_summary):
@@ -112,12 +66,3 @@ def test_removal_does_not_admit_a_withdrawn_persons_file_without_its_owner(feder
     federation.add_dataset(*paths, check=False)
     document = federation.run_query(variant="chr1:200:A:G")
     check_promise((document.get("result") or {}).get("verdict") != "present", document)
-
-
-@pytest.mark.known_bug("calls-124", "a miss inside one person's long run of SNVs is inconclusive")
-def test_miss_in_a_run_of_substitutions_is_absent(federation):
-    reference_url = write_reference(federation.directory / "reference.fa", "chr1", "ACGT" * 750)
-    federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})
-    federation.add_dataset(federation.write_vcf("a", "P1", map(format_snv, range(2001, 2999, 4))))
-    verdict = federation.get_result(variant="chr1:2001:A:C")["verdict"]
-    check_promise(verdict == "absent", verdict)

@@ -6,8 +6,6 @@ from pathlib import Path
 # Positions 1-1000 repeat ACGT, except for G at 500, CACACACACA at 501-510 and T at 511.
 SEQUENCE = ("ACGT" * 125)[:499] + "G" + "CA" * 5 + "T" + ("ACGT" * 750)[511:]
 
-SINGLE_CARRIER_CALLS = ["0/1 0/0 0/0 0/0", "0/0 0/1 0/0 0/0", "0/0 0/0 0/1 0/0", "0/0 0/0 0/0 0/1"]
-
 # Site, and then POS, REF, ALT, INFO and the genotypes of each record.
 DATASETS = {
     "genome-a": (
@@ -17,9 +15,7 @@ DATASETS = {
             (102, "C", "T", ".", "0/0 0/0 0/1 0/0"),
             (500, "GCA", "G", ".", "0/1 0/0 0/0 0/0"),
             (1201, "N", "<DEL>", "END=1500", "0/0 0/0 0/0 0/1"),
-            *((position, "A", "C", ".", "0/1 0/0 0/0 0/0") for position in (2001, 2005)),
-            # The carriers take turns, because one person's run of variants would be related to the misses in it.
-            *((position, "A", "C", ".", SINGLE_CARRIER_CALLS[position // 4 % 4]) for position in range(2009, 2999, 4)),
+            *((position, "A", "C", ".", "0/1 0/0 0/0 0/0") for position in range(2001, 2999, 4)),
         ],
     ),
     "genome-b": ("b", [(101, "A", "G", ".", "0/1 0/0 0/0"), (508, "ACA", "A", ".", "0/0 1/1 0/0")]),

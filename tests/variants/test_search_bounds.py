@@ -141,8 +141,24 @@ def test_miss_in_a_long_variable_repeat_exhausts_the_search(federation):
     assert [entry["carrier_count"] for entry in results] == expected
 
 
-@pytest.mark.known_bug("calls-117", "a region is related to the codes I and D only at their own position")
 def test_region_in_the_repeat_of_an_indel_code_is_not_absent(federation):
-    sequence = register_gene(federation, replacements=[(4000, "G" + "CA" * 30 + "T")])
-    add_person(federation, sequence, [(4050, "I", "D")])
-    federation.check_not_absent(region="chr1:3995-4010")
+    sequence = register_gene(federation, replacements=[(4000, "G" + "CA" * 30 + "T"), (6000, "GTCAAAAAGCT")])
+    verdicts = dict.fromkeys(["chr1:3995-4010", "chr1:4058-4070", "chr1:6003-6004"], "inconclusive")
+    verdicts |= dict.fromkeys(["chr1:3980-3995", "chr1:4065-4080", "chr1:5990-6000"], "absent")
+    verdicts[format_variant(create_snv(sequence, 4010))] = "absent"
+    add_person(federation, sequence, [(4050, "I", "D"), (6008, "D", "I")])
+    assert {target: federation.get_result(target=target)["verdict"] for target in verdicts} == verdicts
+
+
+def test_graph_decides_a_miss_in_a_long_run_of_substitutions(federation):
+    sequence = register_gene(federation, replacements=[(2001, "ACGT" * 250)])
+    add_person(federation, sequence, [(position, "A", "G") for position in range(2001, 2999, 4)])
+    for variant in ("chr1:2001:A:C", "chr1:2501:A:T", "chr1:2502:C:T"):
+        assert federation.get_result(variant=variant)["verdict"] == "absent", variant
+    assert get_verdict(federation, variant="chr1:2501:ACGTA:GCGTG") == RELATED
+
+
+def test_snv_to_a_base_that_a_dense_run_lacks_is_absent(federation):
+    sequence = register_gene(federation, replacements=[(2001, "A" * 200)])
+    add_person(federation, sequence, [(position, "A", "C") for position in range(2001, 2201)])
+    assert federation.get_result(variant="chr1:2100:A:G")["verdict"] == "absent"

@@ -12,6 +12,7 @@ use crate::combination::LookupPeople;
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
 use crate::dosages::RegionDosages;
+use crate::evaluate::Segment;
 use crate::lookup_results::LookupResults;
 use crate::operation::Operation;
 use crate::row_batch::RowBatch;
@@ -203,6 +204,12 @@ pub struct RegionAnswer {
     /// By stratum, in place of the set of carriers, until [`crate::Evaluator::finish_answer`] adds them to `groups`.
     #[serde(skip)]
     pub carrier_counts: Option<Vec<u32>>,
+    /// For [`crate::Evaluator::list_segment_selections`]. They stay on the worker.
+    #[serde(skip)]
+    pub segment_seeds: Vec<Interval>,
+    /// For [`crate::EvaluationOptions::lists_segments`]. They stay on the worker.
+    #[serde(skip)]
+    pub segments: Vec<Segment>,
     pub baseline: Baseline,
     /// With rows, some intervals for which everybody carries a variant that starts there.
     pub saturated_intervals: Vec<Interval>,
@@ -269,6 +276,8 @@ impl RegionAnswer {
             rows,
             cluster_tile_indexes,
             carrier_counts,
+            segment_seeds,
+            segments,
             baseline,
             saturated_intervals,
             has_missing_base,
@@ -300,7 +309,9 @@ impl RegionAnswer {
         self.coverage = self.coverage.into_iter().chain(coverage).reduce(Coverage::combine);
         self.rows.append(&rows);
         self.cluster_tile_indexes.extend(cluster_tile_indexes);
+        self.segment_seeds.extend(segment_seeds);
         self.possible_intervals.extend(possible_intervals);
+        self.segments.extend(segments);
         self.saturated_intervals.extend(saturated_intervals);
         self.baseline.append(baseline);
     }
@@ -311,6 +322,7 @@ impl RegionAnswer {
         let Self {
             evidence,
             cluster_tile_indexes,
+            segment_seeds,
             possible_intervals,
             // This answer has each row and each base of the selection.
             groups: _,
@@ -322,6 +334,7 @@ impl RegionAnswer {
             // Rows have none of these yet.
             coverage: _,
             carrier_counts: _,
+            segments: _,
             dosages: _,
             undecided: _,
             unfiltered: _,
@@ -330,6 +343,7 @@ impl RegionAnswer {
         self.evidence.witnesses.merge(&evidence.witnesses);
         self.evidence.reasons |= evidence.reasons;
         self.cluster_tile_indexes.extend(cluster_tile_indexes);
+        self.segment_seeds.extend(segment_seeds);
         self.possible_intervals.extend(possible_intervals);
         self.possible_intervals.sort_unstable();
         self.possible_intervals.dedup();

@@ -59,7 +59,7 @@ pub use counts::VariantCounts;
 pub use coverage::{ContigCoverage, Coverage, Declarations};
 pub use dataset_sums::DatasetSums;
 pub use dosages::RegionDosages;
-pub use evaluate::{Evaluator, OpenTarget, visit_all_rows, visit_rows};
+pub use evaluate::{Evaluator, OpenTarget, Segment, visit_all_rows, visit_rows};
 pub(crate) use evaluate::{KeyBits, ListedKey};
 pub use fedvar_evidence::{Decision, Evidence, HitCounts, ListedVariant, Reason, Reasons, Witnesses};
 pub use key::RowKey;

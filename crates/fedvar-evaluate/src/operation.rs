@@ -255,6 +255,9 @@ pub struct EvaluationOptions {
     pub skips_witnesses: bool,
     /// For a region on X: the query also has the bases of Y at which the alleles that leave its pseudoautosomal part count.
     pub counts_crossing_alleles: bool,
+    /// Only beside `filter`: an existence test returns only [`crate::RegionAnswer::segments`]. A worker sets it.
+    #[serde(skip)]
+    pub lists_segments: bool,
 }
 
 impl EvaluationOptions {
@@ -291,6 +294,7 @@ impl EvaluationOptions {
             is_count_only: _,
             skips_witnesses: _,
             counts_crossing_alleles: _,
+            lists_segments: _,
         } = self;
         filter.is_none()
             && consequences.is_none()

@@ -39,6 +39,7 @@ impl EvaluationOptions {
             is_count_only: _,
             skips_witnesses: _,
             counts_crossing_alleles: _,
+            lists_segments: _,
         } = self;
         if *calls != CallFilter::All || *min_dosage > 1 {
             return Err(Unsupported);
@@ -70,6 +71,7 @@ impl EvaluationOptions {
             is_count_only: _,
             skips_witnesses: _,
             counts_crossing_alleles: _,
+            lists_segments: _,
         } = self;
         if *calls == CallFilter::All { Ok(()) } else { Err(Unsupported) }
     }

@@ -5,7 +5,7 @@ use crate::normalize::{
     AlleleKind, ContigSequence, classify_allele, compute_search_interval, count_repeat_steps, is_base,
 };
 use crate::variant::{Variant, VariantAttributes};
-use crate::variant_type::VariantClass;
+use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
 
 /// Returns the bases by which the rightmost representation of the normalized `variant` ends after its own span.
 /// That of an insertion has its anchor after the inserted bases. Without `sequence`, a variant has one representation.
@@ -109,9 +109,36 @@ fn count_in_chunks(max_count: u64, count_matches: impl Fn(u64, u64) -> usize) ->
     offset
 }
 
-/// Returns the repeat of the letters of an allele such as `-` or `+T`, which cannot be left-aligned, if it exceeds the span.
+/// Returns whether `variant` has `I` or `D` for an allele, as arrays write an indel.
+#[inline(always)]
+pub fn has_indel_code(variant: &Variant) -> bool {
+    [&variant.reference, &variant.alternate].iter().any(|allele| matches!(allele.as_bytes(), b"I" | b"D"))
+}
+
+/// Returns `span` with each tandem repeat of at least two copies of a short unit that it touches.
+fn include_tandem_repeats(span: Interval, sequence: &dyn ContigSequence) -> Interval {
+    let mut repeats = span;
+    for length in 1..MIN_STRUCTURAL_LENGTH {
+        for edge in [span.start, span.end + 1] {
+            // The unit ends before `edge`, or starts there.
+            for anchor in [edge.checked_sub(length + 1), edge.checked_sub(1)].into_iter().flatten() {
+                let Shifts { left, right } = count_symbolic_shifts(Interval::new(anchor, anchor + length), sequence);
+                if left + right >= length {
+                    repeats = repeats.enclose(Interval::new((anchor - left).max(1), anchor + length + right));
+                }
+            }
+        }
+    }
+    repeats
+}
+
+/// Returns the repeat of an allele that cannot be left-aligned, if it exceeds the span: that of the letters of an allele
+/// such as `-` or `+T`, or any repeat for the codes `I` and `D`.
 pub fn find_surrounding_repeat(variant: &Variant, sequence: &dyn ContigSequence) -> Option<Interval> {
     let (alleles, mut repeat) = ([&variant.reference, &variant.alternate], variant.span());
+    if has_indel_code(variant) && classify_allele(&variant.alternate) == AlleleKind::Sequence {
+        return Some(include_tandem_repeats(repeat, sequence)).filter(|&repeats| repeats != repeat);
+    }
     let has_only_letters = alleles.iter().all(|allele| allele.bytes().all(|byte| byte.is_ascii_alphabetic()));
     if has_only_letters || classify_allele(&variant.alternate) != AlleleKind::Sequence {
         return None;

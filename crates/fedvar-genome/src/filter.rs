@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::interval::Interval;
+use crate::interval::{Interval, MAX_POSITION};
 use crate::normalize::get_symbolic_id;
 use crate::possible_interval::{Placement, PossibleInterval};
 use crate::variant::{Variant, VariantAttributes};
@@ -158,6 +158,24 @@ impl VariantFilter {
             max_distance = max_distance.min((base_count / min_fraction - 1.0) as u64);
         }
         min_distance..=max_distance
+    }
+
+    /// Returns the length of the longest deletion or duplication that it can keep, if a condition bounds that.
+    pub fn find_max_span_length(&self) -> Option<u64> {
+        let max_length = *self.lengths.end().min(self.compute_end_distances().end());
+        (max_length < u32::MAX.into()).then_some(max_length)
+    }
+
+    /// Returns the interval in which further calls can make the call `span` long enough for the conditions, or `None` if
+    /// a longer variant meets no further condition.
+    pub fn find_segment_reach(&self, span: Interval) -> Option<Interval> {
+        let min_length = Some(*self.lengths.start()).filter(|&length| length > MIN_STRUCTURAL_LENGTH);
+        let bounds = Interval::new(span.start.min(*self.positions.end()), span.end.max(*self.ends.start()));
+        (min_length.is_some() || self.overlap.is_some() || bounds != span).then(|| {
+            let bounds = self.overlap.map_or(bounds, |overlap| bounds.enclose(overlap.region));
+            let reach = bounds.extend_left(min_length.unwrap_or(0)).extend_right(min_length.unwrap_or(0));
+            Interval::new(reach.start, reach.end.min(MAX_POSITION))
+        })
     }
 
     /// Returns whether the lengths of the patterns ask for `class`. An omitted allele is taken to be short.

@@ -8,8 +8,8 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use smallvec::SmallVec;
 
 use super::Evaluator;
-use super::copy_numbers::is_segment;
 use super::cursors::TrackWindow;
+use super::segments::is_segment;
 use crate::answer::{LookupDetails, LookupResult};
 use crate::baseline::BaselineView;
 use crate::block::Row;

@@ -11,6 +11,7 @@ mod possible_intervals;
 mod region;
 mod row_packer;
 mod rows;
+mod segments;
 mod table;
 mod witness;
 
@@ -23,6 +24,7 @@ use fedvar_genome::variant_type::TypeSet;
 
 pub(crate) use self::keys::{KeyBits, KeyWindow, ListedKey};
 pub use self::possible_intervals::OpenTarget;
+pub use self::segments::Segment;
 pub(crate) use self::table::CallTable;
 use crate::answer::TaskAnswer;
 use crate::block::{Block, Detail, Row, RowReader};
@@ -68,7 +70,7 @@ impl Evaluator<'_> {
     pub fn predict_detail(&self, operation: &Operation) -> Detail {
         let needs_carriers = match *operation {
             Operation::Lookup(_) => self.options.returns_carriers,
-            Operation::Exists(_) => false,
+            Operation::Exists(_) => self.options.lists_segments,
             Operation::Count(_) => !self.strata.person_counts().is_empty(),
             Operation::Rows(selection) => self.has_uncovered_stratum(selection.interval),
         };

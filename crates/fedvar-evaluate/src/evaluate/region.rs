@@ -50,6 +50,7 @@ impl Evaluator<'_> {
             }
             Operation::Count(_) => self.count_blocks(selection, selected_blocks, has_all_carriers, answer)?,
             Operation::Rows(_) => self.list_rows(selection, blocks, answer)?,
+            _ if self.options.lists_segments => return self.list_segments(selection, selected_blocks, answer),
             _ => self.find_carrier(selection, selected_blocks, answer)?,
         }
         if !answer.has_hit() && !self.options.is_count_only {
@@ -61,7 +62,7 @@ impl Evaluator<'_> {
                 None => self.find_region_witnesses(selection.interval, selected_blocks, answer)?,
             }
             self.find_possible_variants(selection, selected_blocks, answer)?;
-            self.relate_divided_variants(selection, selected_blocks, answer)?;
+            self.find_segment_seeds(selection, selected_blocks, answer)?;
             if self.options.is_protein_target() {
                 self.examine_protein_variants(selection, selected_blocks, answer)?;
             }

@@ -153,8 +153,10 @@ impl Evaluator<'_> {
         }
         let interval = Interval::new(interval.start.max(min_position), interval.end);
         let (person_counts, types) = (self.sum_person_counts(), self.options.get_supporting_types());
-        let max_length = self.options.filter.as_ref().map_or(u64::MAX, |filter| *filter.lengths.end());
-        if max_length < u64::MAX && is_copy_number_change(types) && !self.resolves_length(interval, types, max_length) {
+        let max_length = self.options.filter.as_ref().and_then(|filter| filter.find_max_span_length());
+        if max_length
+            .is_some_and(|length| is_copy_number_change(types) && !self.resolves_length(interval, types, length))
+        {
             return Ok(());
         }
         for (block, part) in Block::divide_interval(blocks, interval) {

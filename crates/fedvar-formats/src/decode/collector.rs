@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use fedvar_evaluate::{CalledSpan, RowKey};
 use fedvar_genome::allele_spelling::canonicalize_alternate;
+use fedvar_genome::ambiguity::has_indel_code;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
@@ -331,6 +332,9 @@ impl<'a> RecordCollector<'a> {
             if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate) {
                 self.record.outline.kinds.insert(RecordKinds::SMALL);
                 self.record.outline.has_snv = true;
+                if has_indel_code(&variant) {
+                    self.add_indel_code(site, reference, alternate);
+                }
                 self.add_variant(index, variant, VariantAttributes::default(), site);
                 continue;
             }
@@ -388,6 +392,15 @@ impl<'a> RecordCollector<'a> {
         self.add_possible_intervals(site, &allele.variant, allele.attributes);
         self.add_variant(index, allele.variant, allele.attributes, site);
         Ok(())
+    }
+
+    /// It builds the variant again, so that [`Self::normalize_alleles`] can keep every SNV in registers.
+    #[cold]
+    #[inline(never)]
+    fn add_indel_code(&mut self, site: &impl SiteFields, reference: &str, alternate: &[u8]) {
+        if let Some(variant) = normalize_snv(self.record.outline.span.start, reference.as_bytes(), alternate) {
+            self.add_possible_intervals(site, &variant, VariantAttributes::default());
+        }
     }
 
     /// Keeps the possible rows of `variant` that are in the decoder's intervals.

@@ -5,18 +5,14 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 
-use super::allele::{Allele, Edit, Window, enclose_positions};
+use super::allele::{Allele, Edit, Window};
 use super::column::{Column, ColumnTarget, WILDCARD_LANE};
 use super::distance::COST_MODELS;
 use crate::normalize::ContigSequence;
 
-/// The time grows with the square of the window's length.
-const MAX_WINDOW_LENGTH: usize = 400;
-
-/// Returns about the number of table cells that [`may_contain_allele`] computes.
-pub(super) fn count_graph_cells(alleles: &[&Allele], query: &Allele) -> usize {
-    let length = enclose_positions(alleles.iter().copied().chain([query])).count();
-    if length > MAX_WINDOW_LENGTH { length } else { length * (length + alleles.len()) * COST_MODELS.len() }
+/// Returns about the number of table cells that [`may_contain_allele`] computes for a window of `length` bases.
+pub(super) fn count_graph_cells(length: usize, allele_count: usize) -> usize {
+    length * (length + allele_count) * COST_MODELS.len()
 }
 
 /// Returns false only if `query` is related to no composite of any of `alleles`.
@@ -25,9 +21,17 @@ pub(super) fn count_graph_cells(alleles: &[&Allele], query: &Allele) -> usize {
 /// nearer to the composite than that sum, by its own cost less the tolerance.
 pub(super) fn may_contain_allele(alleles: &[&Allele], query: &Allele, sequence: Option<&dyn ContigSequence>) -> bool {
     let window = Window::enclose_alleles(alleles.iter().copied().chain([query]), sequence);
-    let Some(window) = window.filter(|window| window.bases.len() <= MAX_WINDOW_LENGTH && query.can_be_aligned()) else {
+    let Some(window) = window.filter(|_| query.can_be_aligned()) else {
         return true;
     };
+    // Each tolerance is below a mismatch, so a related SNV is nearer to the composite than the reference is. Only a
+    // match of its ALT makes it so. The costs below miss that in a dense run, whose sum far exceeds its distance.
+    if query.is_snv() {
+        let mut bases = window.bases.iter().chain(alleles.iter().flat_map(|allele| &allele.edit.bases));
+        if !bases.contains(&query.edit.bases[0]) {
+            return false;
+        }
+    }
     let placements = list_placements(alleles);
     if has_ambiguous_insertions(&placements) {
         return true;

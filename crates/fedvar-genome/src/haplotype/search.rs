@@ -27,6 +27,10 @@ const MAX_CODON_GAP: u64 = 1;
 /// equal answers.
 const MAX_VARIANT_CELL_COUNT: usize = 100_000_000;
 const MAX_REGION_CELL_COUNT: usize = 300_000_000;
+/// The time of a graph grows with the square of its window's length.
+const MAX_GRAPH_LENGTH: usize = 400;
+/// A longer run of only substitutions is compared this near the query. Unlike indels, they cannot move in their repeat.
+const MAX_SUBSTITUTION_GAP: u64 = 50;
 /// What it costs to list a subset, and to read and copy one base of a haplotype.
 const SUBSET_CELL_COUNT: usize = 100;
 const BASE_CELL_COUNT: usize = 40;
@@ -219,11 +223,22 @@ impl<'a> CompositeSearch<'a> {
             // The subsets of fewer alleles are compared sooner than their graph.
             Target::Variant(query) if members.len() > 3 => {
                 let alleles = self.select_alleles(members);
-                self.cell_count += count_graph_cells(&alleles, query);
-                self.is_exhausted() || may_contain_allele(&alleles, query, self.sequence)
+                let length = measure_window(&alleles, query);
+                let is_too_long = length > MAX_GRAPH_LENGTH;
+                self.cell_count += if is_too_long { length } else { count_graph_cells(length, alleles.len()) };
+                is_too_long || self.is_exhausted() || may_contain_allele(&alleles, query, self.sequence)
             }
             _ => true,
         }
+    }
+
+    /// Does [`Self::may_be_related`] for a run whose `members` ascend by their gap to `query`.
+    fn may_be_related_to_run(&mut self, mut members: &[CarriedAllele], query: &Allele) -> bool {
+        let alleles = self.select_alleles(members);
+        if measure_window(&alleles, query) > MAX_GRAPH_LENGTH && alleles.iter().all(|allele| allele.keeps_length()) {
+            members = &members[..alleles.partition_point(|allele| allele.measure_gap(query) <= MAX_SUBSTITUTION_GAP)];
+        }
+        members.len() > MAX_COMPOSITE_SIZE && self.may_be_related(members)
     }
 
     /// Returns whether `query` and all `members` are SNVs, and none of those is the query.
@@ -257,7 +272,9 @@ impl<'a> CompositeSearch<'a> {
         };
         // The graph decides for more alleles than a subset has.
         let mut may_be_long_run = |members: &[CarriedAllele]| {
-            members.len() > MAX_COMPOSITE_SIZE && has_enough_changes(members) && self.may_be_related(members)
+            members.len() > MAX_COMPOSITE_SIZE
+                && has_enough_changes(members)
+                && self.may_be_related_to_run(members, query)
         };
         let inner_members = &members[..members.partition_point(|member| measure_gap(member) == 0)];
         if query.is_composite() && may_be_long_run(inner_members) {
@@ -367,6 +384,10 @@ impl<'a> CompositeSearch<'a> {
         decomposition.unaligned_interval.is_some_and(|interval| interval.overlaps(region.interval))
             || rare_parts.any(|part| is_whole_kept || region.keeps_variant(part, self.sequence))
     }
+}
+
+fn measure_window(alleles: &[&Allele], query: &Allele) -> usize {
+    enclose_positions(alleles.iter().copied().chain([query])).count()
 }
 
 fn count_bases<'a>(alleles: impl Iterator<Item = &'a Allele>) -> usize {

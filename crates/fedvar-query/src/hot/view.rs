@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{MergedRegion, Selection, Unsupported};
+use fedvar_evaluate::{MergedRegion, Unsupported};
 use fedvar_genome::interval::Interval;
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
@@ -64,10 +64,7 @@ pub(crate) struct HotView<'a> {
 /// Returns the interval of the plan's only locus.
 fn find_interval(plan: &Plan) -> Result<Interval, Unsupported> {
     let [locus] = &plan.target.loci[..] else { return Err(Unsupported) };
-    // A block lacks the alleles without an end that start before it.
-    let open_allele_positions =
-        plan.target.find_open_allele_positions(locus.contig_index, Selection::overlapping(locus.interval));
-    if plan.matcher.is_some() || locus.other_reading.is_some() || open_allele_positions.is_some() {
+    if plan.matcher.is_some() || locus.other_reading.is_some() {
         return Err(Unsupported);
     }
     match &locus.variant {

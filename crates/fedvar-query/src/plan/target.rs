@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicUsize;
 
 use fedvar_api::query::{QueryRequest, VariantConsequence};
 use fedvar_consequence::ConsequenceFilter;
-use fedvar_evaluate::{Selection, Surroundings};
+use fedvar_evaluate::Surroundings;
 use fedvar_genome::assembly::{HumanAssembly, resolve_contig, resolve_contig_alias};
 use fedvar_genome::assembly_names::{HG19_MITOCHONDRIAL_ACCESSION, HG19_MITOCHONDRIAL_LENGTH};
 use fedvar_genome::contig::ContigKey;
@@ -92,8 +92,6 @@ pub(crate) struct Target {
     pub contigs: Vec<TargetContig>,
     /// Sorted and distinct. Regions neither overlap nor touch.
     pub loci: Vec<Locus>,
-    /// For regions: by contig index, the start of the first region, or of its gene if that is earlier.
-    span_starts: Vec<u64>,
     pub lifts: Vec<LiftedLoci>,
     /// The index of each entry with an unknown gene, or 0 for one variant, and the text that is stored instead.
     pub redacted_entries: Vec<(usize, String)>,
@@ -114,21 +112,8 @@ pub(crate) struct TargetConsequences {
 
 impl Target {
     fn new(form: TargetForm, contigs: Vec<TargetContig>, loci: Vec<Locus>) -> Self {
-        let (span_starts, lifts, redacted_entries) = Default::default();
-        Self { form, contigs, loci, span_starts, lifts, redacted_entries, consequences: Default::default() }
-    }
-
-    /// Returns the positions at which a symbolic allele without an end is a possible interval of `selection`: those in
-    /// the target's span where no row decides whether it is a hit.
-    pub fn find_open_allele_positions(&self, contig_index: u32, selection: Selection) -> Option<Interval> {
-        let start = selection.min_position.max(*self.span_starts.get(contig_index as usize)?);
-        let end = match self.consequences.filters.get(contig_index as usize) {
-            None => selection.interval.start.checked_sub(1)?,
-            Some(filter) if filter.is_protein_target() => return None,
-            // The consequence of a row is that of its first base.
-            Some(_) => selection.interval.end,
-        };
-        (start <= end).then(|| Interval::new(start, end))
+        let (lifts, redacted_entries) = Default::default();
+        Self { form, contigs, loci, lifts, redacted_entries, consequences: Default::default() }
     }
 
     /// Returns the first base of each of `contigs`, in the query's assembly and in each of `lifts`.
@@ -427,19 +412,17 @@ impl TargetResolver<'_> {
         }
         let mut target = Target::new(TargetForm::Regions, Vec::new(), Vec::new());
         for (contig, (text, intervals)) in regions {
-            self.push_regions(&mut target, contig, intervals, None).map_err(|error| error.in_field(field, text))?;
+            self.push_regions(&mut target, contig, intervals).map_err(|error| error.in_field(field, text))?;
         }
         Ok(target)
     }
 
-    /// Leaves `target` unchanged if no dataset has a record on `contig`. `span_start` is that of the genes or regions
-    /// of which `intervals` are a part.
+    /// Leaves `target` unchanged if no dataset has a record on `contig`.
     fn push_regions(
         &self,
         target: &mut Target,
         contig: TargetContig,
         intervals: Vec<Interval>,
-        span_start: Option<u64>,
     ) -> Result<(), QueryError> {
         let contig_index = target.contigs.len() as u32;
         let sequence = self.get_sequence(&contig.key);
@@ -450,7 +433,6 @@ impl TargetResolver<'_> {
         let loci: Vec<_> = merge_intervals(intervals).into_iter().map(create_locus).collect();
         self.check_coverage(&contig)?;
         target.contigs.push(contig);
-        target.span_starts.push(loci[0].interval.start.min(span_start.unwrap_or(u64::MAX)));
         target.loci.extend(loci);
         Ok(())
     }

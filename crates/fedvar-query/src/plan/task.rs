@@ -229,6 +229,7 @@ impl Plan {
             is_count_only: self.summed_loci.is_some() || self.max_rare_frequency.is_some() && self.has_row_tasks(),
             skips_witnesses: false,
             counts_crossing_alleles: false,
+            lists_segments: false,
             min_end: 0,
         }
     }

@@ -24,6 +24,7 @@ use crate::task::hidden_calls::{add_unfiltered_answer, create_unfiltered_task};
 use crate::task::long_intervals::add_long_intervals;
 use crate::task::pseudoautosomal::{CrossingSearch, add_crossing_evidence, list_regions_on_x};
 use crate::task::region_sums::keep_region_sums;
+use crate::task::segments::add_divided_variants;
 use crate::task::split::answer_operation;
 use crate::task::uncounted_evidence::remove_uncounted_evidence;
 use crate::task::unknown_values::{add_undecided_people, create_carrier_task};
@@ -326,6 +327,9 @@ impl Execution<'_> {
         if let TaskAnswer::Region(answer) = &mut answer.value {
             check_allele_sizes(&answer.rows)?;
             Box::pin(add_related_composites(&context, selection, answer)).await?;
+            if !answer.segment_seeds.is_empty() {
+                Box::pin(add_divided_variants(&context, answer)).await?;
+            }
             for region in list_regions_on_x(&self.access.dataset.definition.assembly, &self.task.contig) {
                 if region.on_x.overlaps(selection.interval)
                     && let Some(y_context) = self.open_contig(&ContigKey::new("Y")).await?

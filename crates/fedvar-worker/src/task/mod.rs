@@ -13,6 +13,7 @@ mod long_intervals;
 mod probe;
 mod pseudoautosomal;
 pub(crate) mod region_sums;
+mod segments;
 pub(crate) mod service;
 mod split;
 mod uncounted_evidence;

@@ -182,9 +182,7 @@ async fn every_reference_base_is_compared() {
     for path in ["panel", "mixed"] {
         fixture.check_refusal(path, "REF contradicts the reference").await;
     }
-    // A run of carried variants near the query would be related to it.
-    let records = [format_snvs(1..2, 1), format_snvs(201..899, 1), replace_alleles(899..1199, "G A")];
-    fixture.write_file("array", "", "A", &records.concat());
+    fixture.write_file("array", "", "A", &[format_snvs(1..700, 1), replace_alleles(700..1000, "G A")].concat());
     fixture.check_answers("array", json!({}), &[("chr1:5:A:T", "absent", 1)]).await;
 
     let records = [format_snvs(1..65, 1), replace_alleles(310..800, "C T")].concat();

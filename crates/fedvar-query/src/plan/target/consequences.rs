@@ -201,8 +201,7 @@ impl TargetResolver<'_> {
             let intervals = intersect_intervals(&regions, &filter.list_searched_intervals(sequence));
             has_required_base |= !intersect_intervals(&intervals, filter.get_required_intervals()).is_empty();
             if !intervals.is_empty() {
-                let span_start = self.find_first_gene_start(&genes, contig).into_iter().chain([regions[0].start]).min();
-                self.push_regions(&mut narrowed, contig.clone(), intervals, span_start)?;
+                self.push_regions(&mut narrowed, contig.clone(), intervals)?;
                 narrowed.consequences.filters.push(filter);
             }
         }

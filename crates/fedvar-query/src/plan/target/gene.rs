@@ -65,8 +65,7 @@ impl TargetResolver<'_> {
         let mut target = Target::new(TargetForm::Regions, Vec::new(), Vec::new());
         for (contig, intervals) in regions {
             let is_primary = is_primary_contig(&contig.key);
-            let span_start = self.find_first_gene_start(&gene_loci, &contig);
-            match self.push_regions(&mut target, contig, intervals, span_start) {
+            match self.push_regions(&mut target, contig, intervals) {
                 Err(error) if is_primary => return Err(error),
                 result => result.unwrap_or_else(|error| last_error = error),
             }
@@ -76,12 +75,6 @@ impl TargetResolver<'_> {
         }
         *gene = gene_loci[0].name.to_string();
         Ok(target)
-    }
-
-    /// Returns the first base of `genes` on `contig`, with their pseudoautosomal parts on X.
-    pub(super) fn find_first_gene_start(&self, genes: &[&GeneLocus], contig: &TargetContig) -> Option<u64> {
-        let spans = genes.iter().flat_map(|gene| self.list_gene_intervals(gene, Feature::Gene, contig));
-        spans.map(|span| span.start).min()
     }
 
     /// Returns the sorted parts of a `feature` of `gene` on `contig`, with the pseudoautosomal ones on X.

@@ -174,8 +174,6 @@ async fn removed_file_leaves_a_gap() {
     // The summary keeps the one cluster of `dense`, and must find the 20 of `sparse` in its rows.
     for (name, start, cluster_count) in [("dense", 1, 1), ("removed", 100_000, 1), ("sparse", 200_000, 20)] {
         let positions = (0..cluster_count).cartesian_product(0..3000 / cluster_count);
-        // A run of carried variants near the query at 500 would be related to it.
-        let positions = positions.filter(|(_, offset)| name != "dense" || !(300..700).contains(offset));
         let mut lines = positions
             .map(|(cluster, offset)| format!("1\t{}\t.\tA\tC\t.\t.\t.\tGT\t0/1\n", start + 11_000 * cluster + offset));
         lab.site.write_file(name, format!("{HEADER}\tFORMAT\t{name}\n{}", lines.join("")), "vcf.gz+tbi");
