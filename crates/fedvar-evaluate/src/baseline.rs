@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
@@ -355,7 +356,7 @@ impl Baseline {
 
 /// A [`Baseline`] that is added to variants in ascending order of position, by a [`crate::BaselineSum`].
 pub struct BaselineCursor {
-    baseline: Baseline,
+    baseline: Arc<Baseline>,
     cursor: TracksCursor,
 }
 
@@ -368,8 +369,8 @@ impl BaselineCursor {
         self.baseline.as_view().count_variant(key, key.classify())
     }
 
-    pub fn new(baseline: Baseline) -> Self {
-        Self { baseline, cursor: TracksCursor::default() }
+    pub fn new(baseline: impl Into<Arc<Baseline>>) -> Self {
+        Self { baseline: baseline.into(), cursor: TracksCursor::default() }
     }
 
     /// Returns the tracks that hold `position`, if there are any. Fails if a variant of `types` there needs them.

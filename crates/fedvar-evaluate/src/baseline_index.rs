@@ -4,6 +4,7 @@
 //! by position tells that with one cache miss for all of them. The others start from a nearby cursor in their tracks.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use fedvar_genome::interval::Interval;
 
@@ -47,7 +48,7 @@ pub(crate) struct BaselineIndex {
     states: Vec<u64>,
     word_count: usize,
     /// By part, ascending positions with a cursor that is there.
-    cursors: Vec<Vec<(u64, TracksCursor)>>,
+    cursors: Vec<Arc<[(u64, TracksCursor)]>>,
 }
 
 /// Returns the tiles of `interval` that `bases` overlap.
@@ -116,24 +117,48 @@ fn place_cursors(baseline: &Baseline, interval: Interval) -> Vec<(u64, TracksCur
 }
 
 impl BaselineIndex {
-    pub fn new<'a>(interval: Interval, baselines: impl Iterator<Item = &'a Baseline>) -> Self {
+    /// Returns an index without parts.
+    pub fn new(interval: Interval) -> Self {
+        Self { interval, parts: Vec::new(), states: Vec::new(), word_count: 0, cursors: Vec::new() }
+    }
+
+    /// Returns the index of `baselines`. Each has its part in this index, if it has one, and then keeps its column.
+    pub fn replace_parts(&self, baselines: &[(Option<usize>, &Baseline)]) -> Self {
+        let (interval, mut is_kept) = (self.interval, vec![false; self.word_count * STATES_PER_WORD]);
+        for part in baselines.iter().filter_map(|entry| Some(self.parts[entry.0?])) {
+            if let StateSource::Column(column) = part.source {
+                is_kept[column as usize] = true;
+            }
+        }
+        let mut free_columns = (0..).filter(|&column| is_kept.get(column) != Some(&true));
         let (mut parts, mut columns, mut cursors) = (Vec::new(), Vec::new(), Vec::new());
-        for baseline in baselines {
+        for &(kept_index, baseline) in baselines {
+            if let Some(index) = kept_index {
+                parts.push(self.parts[index]);
+                cursors.push(self.cursors[index].clone());
+                continue;
+            }
             let (covered_count, states) = classify_tiles(baseline, interval).unwrap_or((0, vec![TileState::Irregular]));
             let source = if states.iter().fold(true, |is_uniform, &state| is_uniform & (state == states[0])) {
                 StateSource::Uniform(states[0])
             } else {
-                columns.push(states);
-                StateSource::Column(columns.len() as u32 - 1)
+                let column = free_columns.next().expect("the range has no end");
+                columns.push((column, states));
+                StateSource::Column(column as u32)
             };
             parts.push(PartStates { covered_count, source });
-            cursors.push(place_cursors(baseline, interval));
+            cursors.push(place_cursors(baseline, interval).into());
         }
-        let word_count = columns.len().div_ceil(STATES_PER_WORD);
-        let mut states = vec![0; word_count * find_tiles(interval, interval).len()];
-        for (column, tile_states) in columns.iter().enumerate() {
-            for (words, &state) in states.chunks_mut(word_count).zip(tile_states) {
-                words[column / STATES_PER_WORD] |= (state as u64) << (column % STATES_PER_WORD * 2);
+        let word_count = self.word_count.max(columns.last().map_or(0, |(column, _)| column / STATES_PER_WORD + 1));
+        let mut states = Vec::with_capacity(word_count * find_tiles(interval, interval).len());
+        for tile in find_tiles(interval, interval) {
+            states.extend_from_slice(&self.states[tile * self.word_count..][..self.word_count]);
+            states.resize((tile + 1) * word_count, 0);
+        }
+        for (column, tile_states) in columns {
+            let (word_index, shift) = (column / STATES_PER_WORD, column % STATES_PER_WORD * 2);
+            for (words, state) in states.chunks_mut(word_count).zip(tile_states) {
+                words[word_index] = words[word_index] & !(3 << shift) | (state as u64) << shift;
             }
         }
         Self { interval, parts, states, word_count, cursors }
@@ -173,7 +198,8 @@ impl BaselineIndex {
     }
 
     pub fn memory_size(&self) -> usize {
-        let cursor_size: usize = self.cursors.iter().flatten().map(|(_, cursor)| cursor.memory_size()).sum();
+        let cursor_size: usize =
+            self.cursors.iter().flat_map(|cursors| cursors.iter()).map(|(_, cursor)| cursor.memory_size()).sum();
         size_of_val(&*self.parts) + size_of_val(&*self.states) + size_of_val(&*self.cursors) + cursor_size
     }
 }

@@ -15,7 +15,6 @@ use crate::callability::Callability;
 use crate::counts::VariantCounts;
 use crate::coverage::VariantCoverage;
 use crate::key::RowKey;
-use crate::row_table::ROW_TABLE_LENGTH;
 use crate::track::{TrackCursor, Tracks};
 use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
@@ -350,24 +349,6 @@ impl BaselineSum {
             *get_counts(row) = VariantCounts::from_array(fields);
         }
     }
-}
-
-/// Returns the sum of all `baselines` for each of the ascending `keys`.
-pub fn sum_baselines(
-    mut keys: &[RowKey<'_>],
-    baselines: &mut [BaselineCursor],
-) -> Result<Vec<VariantCounts>, EvaluateError> {
-    let mut totals = vec![VariantCounts::default(); keys.len()];
-    let mut remaining_totals = &mut totals[..];
-    while let Some(first) = keys.first() {
-        let starts = Interval::new(first.span.start, first.span.start + ROW_TABLE_LENGTH - 1);
-        let row_count = keys.partition_point(|key| key.span.start <= starts.end);
-        let mut sum = BaselineSum::new(keys[..row_count].iter().copied());
-        baselines.iter_mut().try_for_each(|cursor| sum.add_baseline(cursor, starts))?;
-        sum.add_to_rows(&mut remaining_totals[..row_count], |counts| counts);
-        (keys, remaining_totals) = (&keys[row_count..], &mut remaining_totals[row_count..]);
-    }
-    Ok(totals)
 }
 
 fn find_sum<'s>(

@@ -45,7 +45,7 @@ pub use answer::{
     TaskAnswer,
 };
 pub use baseline::{Baseline, BaselineCursor};
-pub use baseline_sum::{BaselineSum, sum_baselines};
+pub use baseline_sum::BaselineSum;
 pub use block::{
     Block, BlockMasker, BlockTotals, ClassMembers, Detail, Row, RowReader, SliceTotals, StrataMapping, Totals,
 };
@@ -70,9 +70,10 @@ pub use keys::{
 pub use line_facts::LineFact;
 pub use long_intervals::{LongInterval, POSSIBLE_CARRIER, UNCALLED_POSSIBLE_CARRIER};
 pub use lookup_results::LookupResults;
+pub use merged::build::{PartContent, PartRows};
 pub use merged::lookup::{BlockLookup, BlockQuery};
 pub use merged::region::{MergedRegion, RegionCounts};
-pub use merged::{MergedBlock, PartRows, RowSelection};
+pub use merged::{MergedBlock, RowSelection};
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection, Surroundings};
 pub use quality::{CallFilter, CallQuality};
 pub use row_batch::{RowBatch, RowCursor};

@@ -208,6 +208,11 @@ impl RowBatch {
         self.records.len() + self.other_keys.len() + self.counts.len()
     }
 
+    /// Returns the bytes to which the offsets of counts refer.
+    pub(crate) fn get_encoded_counts(&self) -> &[u8] {
+        &self.counts
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (RowKey<'_>, VariantCounts)> {
         self.iter_from(self.create_reader())
     }
@@ -277,9 +282,8 @@ impl RowCursor {
         self.batch.iter_from(self.create_reader())
     }
 
-    /// Returns the bytes to which the offsets of counts refer.
     pub(crate) fn get_encoded_counts(&self) -> &[u8] {
-        &self.batch.counts
+        self.batch.get_encoded_counts()
     }
 
     /// Visits and consumes the rows before position `end`, each with the offset of its counts. Returns the position of

@@ -36,6 +36,11 @@ impl RowKeys {
     }
 
     #[inline(always)]
+    pub fn get_position(&self, index: usize) -> u64 {
+        self.keys[index].0
+    }
+
+    #[inline(always)]
     pub fn get_key(&self, index: usize) -> RowKey<'_> {
         match self.keys[index] {
             (position, Alleles::Snv(bases)) => RowKey::from_bases(position, bases),

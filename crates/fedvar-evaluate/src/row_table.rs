@@ -118,8 +118,9 @@ impl RowTable {
         &self.last_rows
     }
 
+    /// Does [`Self::add_rows`] without the counts, and returns the position of the cursor's next row.
     #[inline(never)]
-    fn find_entries(&mut self, cursor: &mut RowCursor) -> Option<u64> {
+    pub(crate) fn find_entries(&mut self, cursor: &mut RowCursor) -> Option<u64> {
         let mut rows = std::mem::take(&mut self.last_rows);
         rows.clear();
         let next_position = cursor.visit_rows_before(
@@ -225,14 +226,22 @@ impl RowTable {
     /// Visits the index and the totals of each entry, in row order.
     #[inline]
     pub fn visit_entries(&self, mut visit: impl FnMut(u32, RowTotals)) {
+        self.visit_entry_indexes(|index| {
+            let entry = &self.entries[index as usize];
+            let mut counts = entry.packed_counts.to_counts();
+            if let Some(other_counts) = self.other_counts.get(entry.other_index as usize) {
+                counts += *other_counts;
+            }
+            visit(index, RowTotals { counts, site_count: entry.site_count });
+        });
+    }
+
+    #[inline(always)]
+    pub(crate) fn visit_entry_indexes(&self, mut visit: impl FnMut(u32)) {
         for_each_set_bit(&self.occupancy, |offset| {
             let mut index = self.first_indexes[offset as usize];
             while let Some(entry) = self.entries.get(index as usize) {
-                let mut counts = entry.packed_counts.to_counts();
-                if let Some(other_counts) = self.other_counts.get(entry.other_index as usize) {
-                    counts += *other_counts;
-                }
-                visit(index, RowTotals { counts, site_count: entry.site_count });
+                visit(index);
                 index = entry.next_index;
             }
         });

@@ -3,45 +3,41 @@
 //! A merged block holds counts and no people. It declines each question that counts cannot decide exactly, for one
 //! dataset at a time, and the caller then asks an [`crate::Evaluator`].
 
+pub(crate) mod build;
 mod composites;
 pub(crate) mod lookup;
 pub(crate) mod region;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::possible_interval::PossibleInterval;
-use fedvar_genome::variant_type::TypeSet;
-use fedvar_genome::varint::{read_varint_u32, write_varint};
+use fedvar_genome::varint::read_varint_u32;
 
 use self::region::{Checkpoint, PartSums};
-use crate::answer::RegionAnswer;
 use crate::baseline::{Baseline, BaselineCursor};
 use crate::baseline_index::BaselineIndex;
-use crate::baseline_sum::sum_baselines;
+use crate::baseline_sum::BaselineSum;
+use crate::counts::VariantCounts;
 use crate::key::RowKey;
-use crate::row_batch::{BatchKey, RowBatch, RowCursor};
-use crate::row_counts::{RowCounts, decode_counts, encode_counts, visit_counts};
+use crate::row_batch::VALIDITY_INVARIANT;
+use crate::row_counts::{CountLanes, RowCounts, decode_counts, visit_counts};
 use crate::row_keys::RowKeys;
-use crate::row_table::{ROW_TABLE_LENGTH, RowTable, RowTotals};
+use crate::row_table::{ROW_TABLE_LENGTH, RowTotals};
 use crate::{EvaluateError, SampleSet, Selection};
 
 /// A row with a longer certain interval is found in a list, and a shorter one by its position.
 const MAX_SHORT_LENGTH: u64 = 32;
-/// A checkpoint follows this many entries for each part, and so adds a byte to an entry.
-const CHECKPOINT_PERIOD: usize = 16;
 const COUNTS_ALIGNMENT: usize = 64;
 
-/// One dataset's answer to [`crate::Operation::Rows`] for all variants that overlap the block, without a filter.
-pub struct PartRows {
-    /// The parts of one site are consecutive.
-    pub site_index: u32,
-    pub answer: RegionAnswer,
-}
-
+#[derive(Clone)]
 struct Part {
     site_index: u32,
-    baseline: Baseline,
+    /// In [`MergedBlock::counts`].
+    counts: Range<usize>,
+    row_count: usize,
+    baseline: Arc<Baseline>,
     saturated_intervals: Vec<Interval>,
     possible_intervals: Vec<(PossibleInterval, u32)>,
 }
@@ -63,7 +59,7 @@ pub struct MergedBlock {
     possible_part_indexes: Vec<u32>,
     /// By row, in ascending order.
     keys: RowKeys,
-    /// By row, the offset in `encoded_totals` of its totals over all parts.
+    /// By row, the offset in `encoded_totals` of its totals over all parts. One more follows the last row.
     totals_offsets: Vec<u32>,
     encoded_totals: Vec<u8>,
     long_row_indexes: Vec<u32>,
@@ -100,144 +96,9 @@ impl RowSelection {
 }
 
 impl MergedBlock {
-    /// Fails with [`EvaluateError::MissingBlock`] if a baseline lacks the position of a row.
-    pub fn new(interval: Interval, part_rows: Vec<PartRows>) -> Result<Self, EvaluateError> {
-        let (mut parts, mut batches) = (Vec::new(), Vec::new());
-        for PartRows {
-            site_index,
-            answer: RegionAnswer { rows, baseline, saturated_intervals, possible_intervals, .. },
-        } in part_rows
-        {
-            parts.push(Part { site_index, baseline, saturated_intervals, possible_intervals });
-            batches.push(rows);
-        }
-        let possible_parts = (0..).zip(&parts).filter(|(_, part)| !part.possible_intervals.is_empty());
-        let mut block = Self {
-            interval,
-            baselines: BaselineIndex::new(interval, parts.iter().map(|part| &part.baseline)),
-            possible_part_indexes: possible_parts.map(|(index, _)| index).collect(),
-            parts,
-            keys: RowKeys::default(),
-            totals_offsets: Vec::new(),
-            encoded_totals: Vec::new(),
-            long_row_indexes: Vec::new(),
-            structural_row_indexes: Vec::new(),
-            entry_starts: vec![0],
-            entries: Vec::with_capacity(batches.iter().map(RowBatch::count_rows).sum()),
-            counts: Vec::new(),
-            part_indexes: Vec::new(),
-            checkpoints: Vec::new(),
-        };
-        let mut totals = block.merge_batches(batches);
-        block.add_baselines(0..totals.len(), |_| true, &mut totals)?;
-        block.totals_offsets.reserve_exact(totals.len());
-        for RowTotals { counts, site_count } in totals {
-            block.totals_offsets.push(block.encoded_totals.len() as u32);
-            write_varint(site_count.into(), &mut block.encoded_totals);
-            encode_counts(counts, &mut block.encoded_totals);
-        }
-        block.place_checkpoints();
-        block.keys.shrink_to_fit();
-        block.encoded_totals.shrink_to_fit();
-        block.entry_starts.shrink_to_fit();
-        Ok(block)
-    }
-
-    /// Returns the parts that were merged. A variant has the attributes that all of them give it.
-    pub fn split_parts(&self) -> Vec<RegionAnswer> {
-        let copy_part = |part: &Part| RegionAnswer {
-            baseline: part.baseline.clone(),
-            saturated_intervals: part.saturated_intervals.clone(),
-            possible_intervals: part.possible_intervals.clone(),
-            ..RegionAnswer::default()
-        };
-        let mut answers = Vec::from_iter(self.parts.iter().map(copy_part));
-        for row_index in 0..self.keys.count_keys() {
-            let key = self.keys.get_key(row_index);
-            self.visit_entries(row_index, |part_index, counts| {
-                let rows = &mut answers[part_index].rows;
-                let counts_offset = rows.push_counts(counts);
-                rows.push_key(&key, counts_offset);
-            });
-        }
-        answers
-    }
-
     /// Returns the variants that start before the block.
     pub fn list_early_keys(&self) -> impl Iterator<Item = RowKey<'_>> {
         (0..self.keys.count_keys_before(self.interval.start)).map(|index| self.keys.get_key(index))
-    }
-
-    /// Returns the totals of each row, without the baselines.
-    fn merge_batches(&mut self, batches: Vec<RowBatch>) -> Vec<RowTotals> {
-        let cursors = Vec::from_iter(batches.into_iter().map(RowCursor::new));
-        let measure_counts = |cursor: &RowCursor| cursor.get_encoded_counts().len().next_multiple_of(COUNTS_ALIGNMENT);
-        self.counts.reserve_exact(cursors.iter().map(measure_counts).sum());
-        let add_counts = |((part_index, part), cursor): ((u32, &Part), RowCursor)| {
-            let start = self.counts.len();
-            self.counts.extend_from_slice(cursor.get_encoded_counts());
-            self.counts.resize(start + measure_counts(&cursor), 0);
-            self.part_indexes.resize(self.counts.len() / COUNTS_ALIGNMENT, part_index);
-            (0, part.site_index, start as u32, cursor)
-        };
-        // Each has the position of its next row, its site, and the offset of its counts.
-        let mut cursors = Vec::from_iter((0..).zip(&self.parts).zip(cursors).map(add_counts));
-        let (mut table, mut window_entries, mut totals) = (RowTable::default(), Vec::new(), Vec::new());
-        while let Some(start) = cursors.iter().map(|cursor| cursor.0).min() {
-            table.reset(start);
-            cursors.retain_mut(|(position, site_index, counts_start, cursor)| {
-                if *position >= start + ROW_TABLE_LENGTH {
-                    return true;
-                }
-                let (added, counts_start) = (table.add_rows(cursor, *site_index), *counts_start);
-                window_entries
-                    .extend(table.get_last_rows().iter().map(|&(index, offset)| (index, counts_start + offset)));
-                added.next_position.map(|next_position| *position = next_position).is_some()
-            });
-            self.push_rows(&table, &window_entries, &mut totals);
-            window_entries.clear();
-        }
-        totals
-    }
-
-    /// Appends the rows of `table`, and sorts `window_entries`, which have their index in it, by row.
-    fn push_rows(&mut self, table: &RowTable, window_entries: &[(u32, u32)], all_totals: &mut Vec<RowTotals>) {
-        // By index in the table, first the number of entries, and then the index for the next one.
-        let mut entry_indexes = vec![0; table.count_entries()];
-        window_entries.iter().for_each(|&(table_index, _)| entry_indexes[table_index as usize] += 1);
-        let mut entry_count = self.entries.len() as u32;
-        table.visit_entries(|table_index, totals| {
-            let (key, row_index) = (table.get_key(table_index), all_totals.len() as u32);
-            entry_count += std::mem::replace(&mut entry_indexes[table_index as usize], entry_count);
-            self.long_row_indexes
-                .extend((key.get_certain_interval().base_count() > MAX_SHORT_LENGTH).then_some(row_index));
-            self.structural_row_indexes.extend(TypeSet::STRUCTURAL.contains(key.classify()).then_some(row_index));
-            self.keys.push_key(key.span.start, BatchKey::Other(&key));
-            self.entry_starts.push(entry_count);
-            all_totals.push(totals);
-        });
-        self.entries.resize(entry_count as usize, 0);
-        for &(table_index, entry) in window_entries {
-            let entry_index = &mut entry_indexes[table_index as usize];
-            self.entries[*entry_index as usize] = entry;
-            *entry_index += 1;
-        }
-    }
-
-    fn place_checkpoints(&mut self) {
-        let (mut sums, row_count) = (vec![PartSums::default(); self.parts.len()], self.count_rows());
-        let mut row_index = 0;
-        loop {
-            self.checkpoints.push(Checkpoint { row_index, sums: sums.clone() });
-            if row_index == row_count {
-                return;
-            }
-            let entry_index = self.entry_starts[row_index as usize] as usize + CHECKPOINT_PERIOD * sums.len();
-            let next_index = self.entry_starts.partition_point(|&start| (start as usize) < entry_index) as u32;
-            let row_indexes = row_index..next_index.clamp(row_index + 1, row_count);
-            row_index = row_indexes.end;
-            self.add_rows(row_indexes, &mut sums);
-        }
     }
 
     pub fn count_rows(&self) -> u32 {
@@ -279,58 +140,84 @@ impl MergedBlock {
 
     #[inline(always)]
     fn visit_entries_of_rows(&self, row_indexes: Range<usize>, mut visit: impl FnMut(usize, RowCounts<'_>)) {
-        let indexes = self.entry_starts[row_indexes.start] as usize..self.entry_starts[row_indexes.end] as usize;
-        for &offset in &self.entries[indexes] {
-            let part_index = self.part_indexes[offset as usize / COUNTS_ALIGNMENT] as usize;
+        for &entry in self.get_entries(row_indexes) {
             visit_counts(
                 &self.counts,
-                offset as usize,
+                entry as usize,
                 #[inline(always)]
-                |counts| visit(part_index, counts),
+                |counts| visit(self.get_part_index(entry), counts),
             )
-            .expect("a batch has only valid counts");
+            .expect(VALIDITY_INVARIANT);
         }
     }
 
-    /// Adds the baselines of the parts for which `is_counted` is true to the `totals` of the ascending `row_indexes`.
-    fn add_baselines(
-        &self,
-        row_indexes: impl Iterator<Item = usize>,
-        is_counted: impl Fn(usize) -> bool,
-        totals: &mut [RowTotals],
-    ) -> Result<(), EvaluateError> {
-        let counted_parts = self.parts.iter().enumerate().filter(|&(index, _)| is_counted(index));
-        let mut cursors: Vec<_> = counted_parts.map(|(_, part)| BaselineCursor::new(part.baseline.clone())).collect();
-        let keys = Vec::from_iter(row_indexes.map(|row_index| self.keys.get_key(row_index)));
-        totals.iter_mut().zip(sum_baselines(&keys, &mut cursors)?).for_each(|(totals, counts)| totals.counts += counts);
-        Ok(())
+    #[inline(always)]
+    fn get_entries(&self, row_indexes: Range<usize>) -> &[u32] {
+        &self.entries[self.entry_starts[row_indexes.start] as usize..self.entry_starts[row_indexes.end] as usize]
+    }
+
+    #[inline(always)]
+    fn get_part_index(&self, entry: u32) -> usize {
+        self.part_indexes[entry as usize / COUNTS_ALIGNMENT] as usize
+    }
+
+    #[inline]
+    fn get_encoded_totals(&self, row_index: usize) -> &[u8] {
+        &self.encoded_totals[self.totals_offsets[row_index] as usize..self.totals_offsets[row_index + 1] as usize]
     }
 
     #[inline]
     fn decode_totals(&self, row_index: usize) -> RowTotals {
-        let input = &mut &self.encoded_totals[self.totals_offsets[row_index] as usize..];
+        let input = &mut self.get_encoded_totals(row_index);
         let (site_count, counts) = read_varint_u32(input).zip(decode_counts(input)).expect("they were encoded here");
         RowTotals { counts, site_count }
     }
 
-    /// Returns the totals of the selected rows over some parts. `is_counted` is by part.
-    fn sum_parts(&self, selection: &RowSelection, is_counted: &[bool]) -> Vec<RowTotals> {
-        let sum_entries = |row_index| {
-            let (mut totals, mut last_site_index) = (RowTotals::default(), None);
-            self.visit_entries(row_index, |part_index, counts| {
-                if is_counted[part_index] {
-                    let site_index = Some(self.parts[part_index].site_index);
-                    totals.counts += counts.to_counts();
-                    totals.site_count +=
-                        u32::from(counts.exists() && std::mem::replace(&mut last_site_index, site_index) != site_index);
+    /// Returns the totals of a row without the baselines. `site_indexes` has, by part, the site if it is counted.
+    #[inline]
+    fn sum_entries(&self, row_index: usize, site_indexes: &[Option<u32>]) -> RowTotals {
+        let (mut packed_counts, mut counts) = (CountLanes::default(), VariantCounts::default());
+        let (mut site_count, mut last_site_index) = (0, u32::MAX);
+        self.visit_entries(
+            row_index,
+            #[inline(always)]
+            |part_index, row_counts| {
+                let Some(site_index) = site_indexes[part_index] else { return };
+                match row_counts {
+                    RowCounts::Packed(lanes) => packed_counts += lanes,
+                    RowCounts::Other(other_counts) => counts += *other_counts,
                 }
-            });
-            totals
-        };
-        let mut totals = Vec::from_iter(selection.iter_indexes().map(sum_entries));
-        self.add_baselines(selection.iter_indexes(), |index| is_counted[index], &mut totals)
-            .expect("`new` has summed every row");
-        totals
+                if row_counts.exists() {
+                    site_count += u32::from(std::mem::replace(&mut last_site_index, site_index) != site_index);
+                }
+            },
+        );
+        counts += packed_counts.to_counts();
+        RowTotals { counts, site_count }
+    }
+
+    /// Visits each of the ascending `row_indexes` with its key and its totals over some parts. `is_counted` is by part.
+    fn sum_parts(
+        &self,
+        row_indexes: impl Iterator<Item = usize>,
+        is_counted: &[bool],
+        mut visit: impl FnMut(usize, &RowKey<'_>, &RowTotals),
+    ) -> Result<(), EvaluateError> {
+        let parts = || self.parts.iter().zip(is_counted).map(|(part, &is_counted)| is_counted.then_some(part));
+        let site_indexes = Vec::from_iter(parts().map(|part| Some(part?.site_index)));
+        let mut cursors = Vec::from_iter(parts().flatten().map(|part| BaselineCursor::new(part.baseline.clone())));
+        let (mut row_indexes, mut rows) = (row_indexes.peekable(), Vec::new());
+        while let Some(start) = row_indexes.peek().map(|&index| self.keys.get_position(index)) {
+            let starts = Interval::new(start, start + ROW_TABLE_LENGTH - 1);
+            while let Some(index) = row_indexes.next_if(|&index| self.keys.get_position(index) <= starts.end) {
+                rows.push((index, self.sum_entries(index, &site_indexes)));
+            }
+            let mut sum = BaselineSum::new(rows.iter().map(|&(index, _)| self.keys.get_key(index)));
+            cursors.iter_mut().try_for_each(|cursor| sum.add_baseline(cursor, starts))?;
+            sum.add_to_rows(&mut rows, |(_, totals)| &mut totals.counts);
+            rows.drain(..).for_each(|(index, totals)| visit(index, &self.keys.get_key(index), &totals));
+        }
+        Ok(())
     }
 
     /// Returns the rows of the region `interval` that belong to this block, and not to an earlier one that the
@@ -360,15 +247,16 @@ impl MergedBlock {
         is_counted: &[bool],
         mut visit: impl FnMut(&RowKey<'_>, &RowTotals),
     ) {
-        if selection.iter_indexes().next().is_none() {
-            return;
-        }
-        let partial_totals = is_counted.contains(&false).then(|| self.sum_parts(selection, is_counted));
-        for (offset, row_index) in selection.iter_indexes().enumerate() {
-            let totals = partial_totals.as_ref().map_or_else(|| self.decode_totals(row_index), |totals| totals[offset]);
+        let mut visit_row = |_, key: &RowKey<'_>, totals: &RowTotals| {
             if totals.site_count > 0 {
-                visit(&self.keys.get_key(row_index), &totals);
+                visit(key, totals);
             }
+        };
+        if selection.iter_indexes().next().is_some() && is_counted.contains(&false) {
+            return self.sum_parts(selection.iter_indexes(), is_counted, visit_row).expect("every row has been summed");
         }
+        selection
+            .iter_indexes()
+            .for_each(|index| visit_row(index, &self.keys.get_key(index), &self.decode_totals(index)));
     }
 }

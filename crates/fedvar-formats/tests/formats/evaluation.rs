@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_evaluate::{
-    BaselineCursor, BlockOptions, ContigCoverage, Declarations, EvaluateError, EvaluationOptions, Evaluator,
-    FileColumns, Group, Lookup, Operation, RegionAnswer, Strata, TaskAnswer, VariantCounts, sum_baselines,
+    BaselineCursor, BaselineSum, BlockOptions, ContigCoverage, Declarations, EvaluateError, EvaluationOptions,
+    Evaluator, FileColumns, Group, Lookup, Operation, ROW_TABLE_LENGTH, RegionAnswer, RowKey, Strata, TaskAnswer,
+    VariantCounts,
 };
 use fedvar_formats::summary::{
     EncodedPart, PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, SummaryMetadata, SummaryWriter,
@@ -119,13 +120,25 @@ impl Query {
             keys.extend((!lacks_baseline).then_some(key));
             rows.push((key.to_variant(), (!lacks_baseline).then_some(counts)));
         }
-        let baselines = sum_baselines(&keys, &mut [BaselineCursor::new(answer.baseline.clone())]).unwrap();
+        let baselines = sum_baselines(&keys, answer);
         rows.iter_mut()
             .filter_map(|row| row.1.as_mut())
             .zip(baselines)
             .for_each(|(counts, baseline)| *counts += baseline);
         rows
     }
+}
+
+/// Returns the baseline of `answer` for each of the ascending `keys`.
+pub fn sum_baselines(keys: &[RowKey<'_>], answer: &RegionAnswer) -> Vec<VariantCounts> {
+    let (mut cursor, mut baselines) = (BaselineCursor::new(answer.baseline.clone()), Vec::new());
+    for keys in keys.chunk_by(|left, right| left.span.start / ROW_TABLE_LENGTH == right.span.start / ROW_TABLE_LENGTH) {
+        let (mut sum, start_index) = (BaselineSum::new(keys.iter().copied()), baselines.len());
+        sum.add_baseline(&mut cursor, Interval::new(keys[0].span.start, keys[keys.len() - 1].span.start)).unwrap();
+        baselines.resize(start_index + keys.len(), VariantCounts::default());
+        sum.add_to_rows(&mut baselines[start_index..], |counts| counts);
+    }
+    baselines
 }
 
 pub fn create_lookup(variant: Variant) -> Lookup {

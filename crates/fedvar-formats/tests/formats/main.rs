@@ -6,6 +6,7 @@ mod evidence_version;
 mod fixture;
 mod invalid_input;
 mod masked_pages;
+mod merged_blocks;
 #[allow(dead_code, reason = "the cluster tests use the rest")]
 mod naive;
 mod people;

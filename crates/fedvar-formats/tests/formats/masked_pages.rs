@@ -4,9 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use fedvar_evaluate::{
-    BaselineCursor, Operation, RegionAnswer, RowKey, Selection, TaskAnswer, VariantCounts, sum_baselines,
-};
+use fedvar_evaluate::{Operation, RegionAnswer, RowKey, Selection, TaskAnswer, VariantCounts};
 use fedvar_formats::summary::{MaskedPlan, PagedContig, PagedSummary};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
@@ -106,7 +104,7 @@ fn list_baselines(interval: Interval, answer: &RegionAnswer) -> Vec<VariantCount
         }
     }
     let keys = Vec::from_iter(variants.iter().map(|variant| RowKey::new(variant, Default::default())));
-    sum_baselines(&keys, &mut [BaselineCursor::new(answer.baseline.clone())]).unwrap()
+    crate::evaluation::sum_baselines(&keys, answer)
 }
 
 #[test]

@@ -342,6 +342,16 @@ impl Dataset {
     }
 }
 
+/// Returns the rows in `interval` of a new dataset.
+pub fn generate_rows(random: &mut ChaCha8Rng, interval: Interval) -> RegionAnswer {
+    let operation = Operation::Rows(Selection::overlapping(interval));
+    let dataset = Dataset::generate(random);
+    let [.., (query, mut answer)] = dataset.list_answers(random, &operation);
+    query.create_evaluator().finish_answer(&operation, &[interval], &mut answer);
+    let TaskAnswer::Region(answer) = answer else { panic!("{answer:?}") };
+    *answer
+}
+
 /// The model has no qualities.
 fn clear_qualities(counts: VariantCounts) -> VariantCounts {
     VariantCounts { low_quality_carrier_count: 0, unknown_quality_carrier_count: 0, ..counts }

@@ -62,6 +62,7 @@ impl QueryEngine {
             loop {
                 sleep(EXPIRY_INTERVAL).await;
                 blocks.remove_expired_blocks();
+                blocks.update_outdated_blocks();
             }
         };
         tokio::join!(run_loads, follow_catalog, expire_blocks);

@@ -16,11 +16,12 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::validity::{CatalogEntries, Validity};
 use super::{BlockKey, HotBlock};
 
 /// A load costs about as much as five queries without the block, and lasts for 30 to 54 s.
 const SCORE_HALF_LIFE: Duration = Duration::from_secs(12);
-/// The score of a query of a region. A variant that a probe answers costs much less, and has the score 1.
+/// The score of a query of a region. A variant that a probe answers costs less, and has a lower one.
 pub(super) const REGION_SCORE: u32 = 16;
 /// A block that could not be loaded or kept is tried again after this many load intervals.
 const REJECTION_INTERVAL_COUNT: u32 = 16;
@@ -31,7 +32,8 @@ const MAX_QUEUED_LOAD_COUNT: usize = 32;
 
 pub(crate) struct LoadRequest {
     pub key: BlockKey,
-    pub(super) dataset_ids: BTreeSet<Name>,
+    /// The load also asks each dataset that `previous_block` has asked.
+    pub(super) added_dataset_ids: BTreeSet<Name>,
     /// The load keeps its parts that are still fresh.
     pub previous_block: Option<Arc<HotBlock>>,
 }
@@ -109,9 +111,13 @@ impl HotBlocks {
         }
         let slot = slots.entry(key).or_default();
         slot.score = slot.score.saturating_add(score);
+        (slot.block.clone(), self.may_load(slot, *min_new_score, now))
+    }
+
+    fn may_load(&self, slot: &Slot, min_new_score: u32, now: Instant) -> bool {
         // A block is cheaper to keep than to load.
-        let min_score = if slot.block.is_some() { self.min_score.div_ceil(REGION_SCORE) } else { *min_new_score };
-        (slot.block.clone(), slot.score >= min_score && slot.load.is_none() && slot.next_load_time <= Some(now))
+        let min_score = if slot.block.is_some() { self.min_score.div_ceil(REGION_SCORE) } else { min_new_score };
+        slot.score >= min_score && slot.load.is_none() && slot.next_load_time <= Some(now)
     }
 
     /// Returns those of a region's `keys` whose load may start because another of them is hot, while memory is free.
@@ -128,7 +134,8 @@ impl HotBlocks {
         slots.filter(|(_, slot)| !is_used(slot) && slot.next_load_time <= Some(now)).map(|(key, _)| key).collect()
     }
 
-    pub(super) fn request_load(&self, key: BlockKey, list_dataset_ids: impl FnOnce() -> BTreeSet<Name>) {
+    /// `list_added_ids` takes the current block of `key`.
+    pub(super) fn request_load(&self, key: BlockKey, list_added_ids: impl FnOnce(Option<&HotBlock>) -> BTreeSet<Name>) {
         let Ok(permit) = self.load_sender.try_reserve() else { return };
         let start_load = |slot: &mut Slot| {
             slot.load.is_none().then(|| {
@@ -138,7 +145,8 @@ impl HotBlocks {
         };
         let started_load = self.state.lock().slots.get_mut(&key).and_then(start_load);
         if let Some(previous_block) = started_load {
-            permit.send(LoadRequest { key, dataset_ids: list_dataset_ids(), previous_block });
+            let added_dataset_ids = list_added_ids(previous_block.as_deref());
+            permit.send(LoadRequest { key, added_dataset_ids, previous_block });
         }
     }
 
@@ -160,28 +168,41 @@ impl HotBlocks {
         let interval_count = if block.is_some() { 1 } else { REJECTION_INTERVAL_COUNT };
         slot.next_load_time = Some(Instant::now() + interval_count * self.load_interval);
         // The catalog is read under the lock, so a block cannot outlive a concurrent `remove_outdated_blocks`.
-        let catalog = get_catalog();
+        let validity = block.as_ref().map(|block| CatalogEntries::new(&get_catalog()).validate_block(block));
         // The load has kept parts of the previous block, so it is void if that was removed meanwhile.
         let block = block.filter(|_| request.previous_block.is_none() || slot.block.is_some());
-        slot.block = block.filter(|block| block.can_be_updated(&catalog)).map(Arc::new);
-        slot.outdated_time = slot.block.as_ref().filter(|block| !block.is_current(&catalog)).map(|_| Instant::now());
+        slot.block = block.filter(|_| validity != Some(Validity::Invalid)).map(Arc::new);
+        slot.outdated_time = (validity == Some(Validity::ReplacedPart)).then(Instant::now);
         self.evict_blocks(state);
     }
 
     pub fn remove_outdated_blocks(&self, catalog: &Catalog) {
-        self.remove_blocks(|block| !block.is_current(catalog));
+        let entries = CatalogEntries::new(catalog);
+        self.remove_blocks(|block| entries.validate_block(block) != Validity::Current);
     }
 
-    /// As [`Self::remove_outdated_blocks`], but keeps for a short time the blocks that [`HotBlock::can_be_updated`].
+    /// As [`Self::remove_outdated_blocks`], but keeps the blocks that only registrations have outdated.
     pub fn apply_catalog(&self, catalog: &Catalog) {
+        let entries = CatalogEntries::new(catalog);
         let state = &mut *self.state.lock();
         for slot in state.slots.values_mut() {
-            if slot.block.as_ref().is_some_and(|block| !block.is_current(catalog)) {
-                slot.block.take_if(|block| !block.can_be_updated(catalog));
-                slot.outdated_time.get_or_insert_with(Instant::now);
+            match slot.block.as_ref().map(|block| entries.validate_block(block)) {
+                Some(Validity::Invalid) => slot.block = None,
+                Some(Validity::ReplacedPart) => _ = slot.outdated_time.get_or_insert_with(Instant::now),
+                _ => {}
             }
         }
         self.evict_blocks(state);
+    }
+
+    /// Starts the load of each block with a part of a replaced dataset that is worth keeping. It would otherwise be
+    /// removed unless a query comes soon, and an update costs a fraction of a whole load.
+    pub fn update_outdated_blocks(&self) {
+        let (now, state) = (Instant::now(), self.state.lock());
+        let is_due = |slot: &Slot| slot.block.is_some() && slot.outdated_time.is_some() && self.may_load(slot, 0, now);
+        let keys = Vec::from_iter(state.slots.iter().filter(|(_, slot)| is_due(slot)).map(|(key, _)| key.clone()));
+        drop(state);
+        keys.into_iter().for_each(|key| self.request_load(key, |_| BTreeSet::new()));
     }
 
     /// Call it when a worker has found that a file of the dataset has changed.

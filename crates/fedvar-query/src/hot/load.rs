@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{QueryKind, QueryRequest};
-use fedvar_evaluate::{MergedBlock, PartRows, RegionAnswer, TaskAnswer, TotalsKey};
+use fedvar_evaluate::{MergedBlock, PartContent, PartRows, RegionAnswer, TaskAnswer, TotalsKey};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::catalog::{Catalog, Principal, Role, Site};
 use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::probe::{ProbeTarget, SiteProbe};
 use fedvar_protocol::task::{TaskOutput, UserKey, WorkClass};
 use fedvar_reference::Reference;
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use tokio::time::Instant;
 
 use super::rows::RowSegments;
+use super::validity::CatalogEntries;
 use super::{BlockKey, HotBlock, LoadRequest, Source, SourcePart};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, mix_hash, probe_sites, send_probes};
 use crate::plan::{Plan, PlannedDataset};
@@ -46,15 +47,13 @@ pub(crate) struct BlockLoad<'a> {
 #[derive(Default)]
 struct FetchedRows {
     /// With the age of the site's confirmation.
-    answer: Option<(RegionAnswer, Duration)>,
+    answer: Option<(Box<RegionAnswer>, Duration)>,
     is_unavailable: bool,
 }
 
 impl HotBlock {
-    /// Returns the source of `dataset` with times that are relative to `now`, if its part need not be fetched again.
-    fn find_fresh_source(&self, dataset: &Arc<Dataset>, catalog: &Catalog, now: Instant) -> Option<Source> {
-        let source =
-            &self.sources[self.find_source_index(dataset, catalog.sites.get(&dataset.site)?, &mut 0)? as usize];
+    /// Returns `source` with times that are relative to `now`, if its part need not be fetched again.
+    fn keep_fresh_source(&self, source: &Source, now: Instant) -> Option<Source> {
         let (part, age_ms) = (source.part?, u32::try_from((now - self.load_time).as_millis() + 1).ok()?);
         if source.is_revoked(age_ms.into()) {
             return None;
@@ -70,13 +69,20 @@ impl HotBlock {
 }
 
 impl<'a> BlockLoad<'a> {
+    /// `previous_block` is that of `request`, or `None` to keep no part.
     pub fn new(request: &'a LoadRequest, previous_block: Option<&'a HotBlock>, catalog: &'a Catalog) -> Self {
-        let start_time = Instant::now();
-        let datasets = request.dataset_ids.iter().filter_map(|id| catalog.datasets.get(id));
-        let (kept_sources, fetched_datasets) = datasets.partition_map(|dataset| {
-            let source = previous_block.and_then(|block| block.find_fresh_source(dataset, catalog, start_time));
-            source.map_or(Either::Right(&**dataset), Either::Left)
-        });
+        let (start_time, mut kept_sources, mut fetched_datasets) = (Instant::now(), Vec::new(), Vec::new());
+        let (entries, mut added_ids) = (CatalogEntries::new(catalog), request.added_dataset_ids.clone());
+        // The block keeps the datasets that users of other groups have asked for.
+        for source in request.previous_block.iter().flat_map(|block| &block.sources) {
+            added_ids.remove(&source.dataset.id);
+            let block = previous_block.filter(|_| entries.contains_source(source));
+            match block.and_then(|block| block.keep_fresh_source(source, start_time)) {
+                Some(source) => kept_sources.push(source),
+                None => fetched_datasets.extend(catalog.datasets.get(&source.dataset.id).map(Arc::as_ref)),
+            }
+        }
+        fetched_datasets.extend(added_ids.iter().filter_map(|id| Some(&**catalog.datasets.get(id)?)));
         Self { key: &request.key, previous_block, start_time, kept_sources, fetched_datasets }
     }
 
@@ -215,7 +221,7 @@ impl<'a> BlockLoad<'a> {
         query_id: u128,
     ) -> Vec<FetchedRows> {
         let (locus, mut all_rows) = (&plan.target.loci[0], fetch_rows((plan, is_fetched), directory, query_id).await);
-        let answers = || all_rows.iter().filter_map(|rows| Some(&rows.answer.as_ref()?.0));
+        let answers = || all_rows.iter().filter_map(|rows| Some(&*rows.answer.as_ref()?.0));
         let early_keys = answers()
             .flat_map(|answer| {
                 answer.rows.iter().map(|(key, _)| key).take_while(|key| key.span.start < locus.interval.start)
@@ -295,7 +301,7 @@ impl<'a> BlockLoad<'a> {
     async fn merge_parts(
         &self,
         interval: Interval,
-        sources: &mut [(Source, Option<RegionAnswer>)],
+        sources: &mut [(Source, Option<Box<RegionAnswer>>)],
     ) -> Option<(Arc<MergedBlock>, Arc<RowSegments>)> {
         let get_version = |source: &Source| source.part?.index.map(|_| source.dataset.version);
         if let Some(block) = self.previous_block {
@@ -309,26 +315,19 @@ impl<'a> BlockLoad<'a> {
                 return Some((block.merged.clone(), block.row_segments.clone()));
             }
         }
-        // Each has its site, and its answer or its index in the previous block.
-        let mut parts = Vec::new();
+        let (mut parts, mut row_count, mut previous) = (Vec::new(), 0, None);
         for (site_index, sources) in (0..).zip(sources.chunk_by_mut(|left, right| left.0.site.id == right.0.site.id)) {
             for (source, answer) in sources {
                 let Some(index) = source.part.and_then(|part| part.index) else { continue };
-                parts.push((site_index, answer.take().ok_or(index as usize)));
+                row_count += answer.as_ref().map_or(0, |answer| answer.rows.count_rows());
+                previous = previous.or(self.previous_block.filter(|_| answer.is_none()));
+                let content = answer.take().map_or(PartContent::Kept(index as usize), PartContent::Answer);
+                parts.push(PartRows { site_index, content });
             }
         }
-        let has_kept_part = parts.iter().any(|part| part.1.is_err());
-        let previous = self.previous_block.filter(|_| has_kept_part).map(|block| block.merged.clone());
-        let new_row_count: usize = parts.iter().flat_map(|part| &part.1).map(|answer| answer.rows.count_rows()).sum();
-        let row_count = new_row_count + previous.as_ref().map_or(0, |block| block.count_entries());
-        let merge_parts = move || {
-            let mut previous_answers = previous.map_or_else(Vec::new, |block| block.split_parts());
-            let create_part = |(site_index, answer): (u32, Result<RegionAnswer, usize>)| PartRows {
-                site_index,
-                answer: answer.unwrap_or_else(|index| std::mem::take(&mut previous_answers[index])),
-            };
-            MergedBlock::new(interval, parts.into_iter().map(create_part).collect()).ok()
-        };
+        let previous = previous.map_or_else(|| Arc::new(MergedBlock::new(interval)), |block| block.merged.clone());
+        row_count += previous.count_entries();
+        let merge_parts = move || previous.replace_parts(parts).ok();
         let merged = match row_count <= MAX_INLINE_ROW_COUNT {
             true => merge_parts(),
             false => tokio::task::spawn_blocking(merge_parts).await.ok()?,
@@ -391,8 +390,8 @@ fn combine_outputs(
     plan: &Plan,
     task_indexes: std::ops::Range<usize>,
     outputs: &mut [Option<TaskOutput>],
-) -> Option<(RegionAnswer, Duration)> {
-    let (mut combined, mut data_age_ms) = (None::<RegionAnswer>, 0);
+) -> Option<(Box<RegionAnswer>, Duration)> {
+    let (mut combined, mut data_age_ms) = (None::<Box<RegionAnswer>>, 0);
     for task_index in task_indexes {
         let output =
             outputs[task_index].take().filter(|output| output.max_left_shift <= plan.tasks[task_index].right_margin)?;
@@ -404,7 +403,7 @@ fn combine_outputs(
         data_age_ms = output.data_age_ms.max(data_age_ms);
         match &mut combined {
             Some(combined) => combined.append(*answer),
-            None => combined = Some(*answer),
+            None => combined = Some(answer),
         }
     }
     Some((combined?, Duration::from_millis(data_age_ms)))

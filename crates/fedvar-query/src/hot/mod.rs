@@ -10,6 +10,7 @@ mod load;
 mod probe;
 mod rows;
 mod scope;
+mod validity;
 mod view;
 
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_protocol::Name;
-use fedvar_protocol::catalog::{Catalog, Site};
+use fedvar_protocol::catalog::Site;
 use fedvar_protocol::dataset::{Dataset, DatasetVersion};
 use fedvar_reference::Reference;
 use parking_lot::RwLock;
@@ -144,22 +145,5 @@ impl HotBlock {
 
     fn has_part(&self, version: DatasetVersion) -> bool {
         self.source_indexes.get(&version).is_some_and(|&index| self.sources[index].part.is_some())
-    }
-
-    /// Returns whether `catalog` still has the dataset and the site of every part, unchanged.
-    fn is_current(&self, catalog: &Catalog) -> bool {
-        self.has_only_parts(catalog, Source::is_from)
-    }
-
-    /// Returns whether only registrations have outdated parts. The next load replaces just those.
-    fn can_be_updated(&self, catalog: &Catalog) -> bool {
-        self.has_only_parts(catalog, |source, _, site| Arc::ptr_eq(&source.site, site))
-    }
-
-    fn has_only_parts(&self, catalog: &Catalog, is_valid: fn(&Source, &Arc<Dataset>, &Arc<Site>) -> bool) -> bool {
-        self.sources.iter().filter(|source| source.part.is_some()).all(|source| {
-            let entries = catalog.datasets.get(&source.dataset.id).zip(catalog.sites.get(&source.site.id));
-            entries.is_some_and(|(dataset, site)| is_valid(source, dataset, site))
-        })
     }
 }

@@ -20,6 +20,10 @@ use crate::plan::{Plan, PlannedDataset, select_hot_totals};
 const MAX_BLOCK_COUNT: u64 = 12;
 
 const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
+/// The tasks for rows are those of the load, so they would take as long, and slow it down.
+const MAX_ROW_LOAD_WAIT: Duration = Duration::from_secs(4);
+/// The probe of a variant has the score 1 for this many datasets.
+const PROBED_DATASETS_PER_SCORE: usize = 256;
 /// In a shorter region somebody is usually no carrier, so its count would need the workers after the wait.
 const MIN_WAITING_COUNT_LENGTH: u64 = 20_000;
 const MIN_BUSY_QUEUE_DELAY: Duration = Duration::from_millis(2);
@@ -75,14 +79,19 @@ fn find_interval(plan: &Plan) -> Result<Interval, Unsupported> {
     }
 }
 
-/// A variant has the score of a region if half of its datasets need a task.
+/// Returns the score of a region if half of the datasets of `plan` need a task, and proportionally less otherwise.
+fn compute_task_score(plan: &Plan) -> u32 {
+    let task_count = plan.tasks.len() - plan.probed_results.len();
+    let score = 2 * REGION_SCORE as usize * task_count / (task_count + plan.count_probed_datasets()).max(1);
+    score.min(REGION_SCORE as usize) as u32
+}
+
 fn compute_score(plan: &Plan) -> u32 {
     if plan.target.loci[0].variant.is_none() {
         return REGION_SCORE;
     }
-    let task_count = plan.tasks.len() - plan.probed_results.len();
-    let task_score = 2 * REGION_SCORE as usize * task_count / (task_count + plan.count_probed_datasets()).max(1);
-    (task_score as u32).clamp(1, REGION_SCORE)
+    let probe_score = (plan.scope.datasets.len() / PROBED_DATASETS_PER_SCORE).clamp(1, REGION_SCORE as usize / 2);
+    compute_task_score(plan).max(probe_score as u32)
 }
 
 impl HotBlocks {
@@ -103,7 +112,8 @@ impl HotBlocks {
     /// Counts the query of `plan`, and starts the loads that are due.
     ///
     /// If all missing blocks are being loaded, a region waits for them, because its own tasks would repeat that work.
-    /// A variant is faster without the wait, unless tasks have a `queue_delay`, which its own would add to.
+    /// A variant is faster without the wait, unless tasks have a `queue_delay`, which its own would add to. Only rows
+    /// wait if a probe has answered most datasets.
     pub async fn open_view<'a>(&'a self, plan: &'a Plan, queue_delay: Duration) -> Option<HotView<'a>> {
         let (interval, keys) = self.locate_blocks(plan)?;
         let (keys, score) = (Vec::from_iter(keys), compute_score(plan));
@@ -116,24 +126,23 @@ impl HotBlocks {
         for (block, key) in blocks.iter_mut().zip(&keys).filter(|_| plan.has_row_tasks()) {
             block.take_if(|block| block.sources.lacks_dataset(block.age_ms) && self.find_load(key).is_some());
         }
-        let (mut loads, is_waiting) = (
-            Vec::new(),
-            plan.has_row_tasks()
-                || interval.base_count() >= MIN_WAITING_COUNT_LENGTH
-                || queue_delay >= MIN_BUSY_QUEUE_DELAY,
-        );
+        let is_expensive = interval.base_count() >= MIN_WAITING_COUNT_LENGTH || queue_delay >= MIN_BUSY_QUEUE_DELAY;
+        let is_waiting = plan.has_row_tasks() || is_expensive && compute_task_score(plan) == REGION_SCORE;
         // Without a summary, the rest of a cold block can be far more bytes than the query needs.
         let has_only_summaries = || plan.scope.datasets.iter().all(|dataset| dataset.summary_path.is_some());
         if is_waiting && keys.len() > 1 && blocks.iter().any(Option::is_none) && has_only_summaries() {
-            self.list_cold_neighbors(&keys, Instant::now())
-                .into_iter()
-                .for_each(|key| self.start_load(plan, key, None));
+            self.list_cold_neighbors(&keys, Instant::now()).into_iter().for_each(|key| self.start_load(plan, key));
         }
+        let mut loads = Vec::new();
         for (_, key) in blocks.iter().zip(&keys).filter(|(block, _)| block.is_none()) {
             loads.push(self.find_load(key).filter(|_| is_waiting)?.cancelled_owned());
         }
         if !loads.is_empty() {
-            timeout(MAX_LOAD_WAIT.min(plan.timeout / 8), join_all(loads)).await.ok()?;
+            let max_wait = match plan.has_row_tasks() {
+                true => MAX_ROW_LOAD_WAIT.min(plan.timeout / 4),
+                false => MAX_LOAD_WAIT.min(plan.timeout / 8),
+            };
+            timeout(max_wait, join_all(loads)).await.ok()?;
         }
         let complete_block = |(block, key): (Option<UsableBlock>, _)| {
             let mut block = block.or_else(|| self.open_block(plan, key, interval, 0))?;
@@ -158,18 +167,19 @@ impl HotBlocks {
         let needs_load =
             |usable: &UsableBlock| now >= usable.block.refresh_time || usable.sources.lacks_dataset(usable.age_ms);
         if may_load && usable.as_ref().is_none_or(needs_load) {
-            self.start_load(plan, key, usable.as_ref().map(|usable| &*usable.block));
+            self.start_load(plan, key);
         }
         usable.filter(|usable| usable.block.interval.contains(needed_interval))
     }
 
-    fn start_load(&self, plan: &Plan, key: &BlockKey, previous_block: Option<&HotBlock>) {
-        let list_datasets = || list_cacheable_datasets(&plan.scope, key).map(|index| &plan.scope.datasets[index]);
-        if list_datasets().next().is_some() {
-            // The block keeps the datasets that users of other groups have asked for.
-            let sources = previous_block.iter().flat_map(|block| &block.sources).map(|source| &source.dataset);
-            self.request_load(key.clone(), || {
-                list_datasets().chain(sources).map(|dataset| dataset.id.clone()).collect()
+    fn start_load(&self, plan: &Plan, key: &BlockKey) {
+        if list_cacheable_datasets(&plan.scope, key).next().is_some() {
+            self.request_load(key.clone(), |block| {
+                let sources = block.map(|block| block.match_scope(key, &plan.scope));
+                let is_added =
+                    |&index: &usize| sources.as_ref().is_none_or(|sources| sources.source_indexes[index].is_none());
+                let indexes = list_cacheable_datasets(&plan.scope, key).filter(is_added);
+                indexes.map(|index| plan.scope.datasets[index].id.clone()).collect()
             });
         }
     }

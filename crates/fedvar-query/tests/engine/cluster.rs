@@ -163,6 +163,8 @@ pub struct Cluster {
     pub workers: Arc<Mutex<Workers>>,
     pub references: Arc<ReferenceStore>,
     pub config: QueryConfig,
+    /// That of the current engine.
+    registry: Registry,
     transport: Transport,
     tuning: QueryTuning,
     shutdown: CancellationToken,
@@ -236,6 +238,7 @@ impl Cluster {
             workers,
             references,
             config,
+            registry,
             transport,
             tuning,
             shutdown: CancellationToken::new(),
@@ -251,18 +254,19 @@ impl Cluster {
         cluster
     }
 
+    pub fn read_metric(&self, name: &str) -> u64 {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry).unwrap();
+        text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')).unwrap().parse().unwrap()
+    }
+
     /// Shuts the engine down, and starts another on the same ledger.
     pub fn restart_engine(&mut self) {
         std::mem::take(&mut self.shutdown).cancel();
         let (results, transport, references) = (self.results.clone(), self.transport.clone(), self.references.clone());
-        self.engine = QueryEngine::new(
-            &self.config,
-            results,
-            transport,
-            references,
-            self.tuning.clone(),
-            &mut Registry::default(),
-        );
+        self.registry = Registry::default();
+        self.engine =
+            QueryEngine::new(&self.config, results, transport, references, self.tuning.clone(), &mut self.registry);
         let (engine, shutdown) = (self.engine.clone(), self.shutdown.clone());
         tokio::spawn(async move { engine.run(shutdown).await });
     }

@@ -73,6 +73,20 @@ fn create_large_datasets() -> Vec<ModelDataset> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rows_beyond_their_estimate_stay_in_memory_up_to_the_limit() {
+    for (row_buffer_kib, expected_file_count) in [(32 << 10, 0), (4 << 10, 1)] {
+        let tuning = QueryTuning { row_buffer_kib, ..QueryTuning::default() };
+        let cluster = Cluster::start_with_tuning(create_large_datasets(), tuning).await;
+        cluster.set_reaction(
+            |_, site, _| if site == "s0" { Reaction::AnswerAfter(Duration::from_secs(1)) } else { ANSWER },
+        );
+        let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 400})).await;
+        assert_eq!(cluster.get_document(&id, LONG_WAIT).await["state"], "complete");
+        assert_eq!(cluster.read_metric("query_spill_files_total"), expected_file_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn result_that_fits_the_quota_once_is_stored_beside_a_blocking_site() {
     for (blocked_position, delay_s, expected_sites) in [(3_000_000, 1000, json!(["s0"])), (1, 30, json!([]))] {
         let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
