@@ -30,7 +30,7 @@ My first version sent queries to cause the missing reads. A second reader showed
 `wait_for_hot_block` twice saw no `stale_sites`, and 12 runs of its file did not. The suspicion was a missing mark, but the second failure printed a partial answer, just after a breaker had opened.
 A task avoids a reader that reports the outage while others do not, even in a retry. If that was the only reader with the data, all three attempts went to the other two.
 At a site with `stale_if_error_s`, the third attempt now goes to a reader that has not had one. Doing so from the second was rejected, because it delays a task whose readers are cut from a healthy site.
-`reader_with_stale_data_is_asked_although_only_it_reports_the_outage` shows the sequence. That the two failures had it is inferred.
+`reader_with_stale_data_is_asked_although_it_reports_the_outage` shows the sequence. That the two failures had it is inferred.
 
 ## The browser on two cores
 

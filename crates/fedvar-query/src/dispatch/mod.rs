@@ -12,7 +12,7 @@ mod site_health;
 mod site_load;
 mod stealing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -78,7 +78,7 @@ struct TaskState {
     recent_workers: [Option<WorkerId>; 2],
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Attempt {
     task_index: u32,
     generation: u32,
@@ -134,6 +134,8 @@ pub(crate) struct Dispatcher<'a> {
     next_check: Pin<Box<Sleep>>,
     /// By site index, the last error for which a task was sent again.
     last_errors: BTreeMap<usize, TaskError>,
+    /// The readers that have found a site with `stale_if_error_s` unavailable, and so lack the task's data.
+    failed_readers: BTreeSet<(Attempt, WorkerId)>,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -156,6 +158,7 @@ impl<'a> Dispatcher<'a> {
             responses: SelectAll::new(),
             next_check: Box::pin(sleep_until(context.deadline.min(Instant::now() + CHECK_INTERVAL))),
             last_errors: BTreeMap::new(),
+            failed_readers: BTreeSet::new(),
         }
     }
 
@@ -301,7 +304,10 @@ impl<'a> Dispatcher<'a> {
                     }
                     events.push(Event::Output { task_index, min_margin: self.tasks[task_index].min_margin, output });
                 }
-                Err(error) => self.handle_failure(attempt, error, events),
+                Err(error) => {
+                    let worker = call.worker.id;
+                    self.handle_failure(attempt, worker, error, events)
+                }
             }
         }
     }
@@ -321,7 +327,7 @@ impl<'a> Dispatcher<'a> {
         }
         for attempt in call.attempts.into_iter().flatten() {
             if attempt.is_needed(&self.tasks) {
-                self.handle_failure(attempt, TaskError::WorkerUnavailable(describe_error()), events);
+                self.handle_failure(attempt, call.worker.id, TaskError::WorkerUnavailable(describe_error()), events);
             }
         }
     }
@@ -346,11 +352,18 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    fn handle_failure(&mut self, attempt: Attempt, error: TaskError, events: &mut Vec<Event>) {
+    fn handle_failure(&mut self, attempt: Attempt, worker: WorkerId, error: TaskError, events: &mut Vec<Event>) {
         let site_index = self.get_site_index(attempt);
         let site = &self.plan.sites[site_index].site;
-        let (reader_count, site_failure_count) =
-            (self.table.list_readers(&site.id).len(), self.count_site_failures(&error, site));
+        let readers = self.table.list_readers(&site.id);
+        let (reader_count, mut site_failure_count) = (readers.len(), self.count_site_failures(&error, site));
+        // A reader's second failure says nothing about the stale data of one that has not failed.
+        if site_failure_count > 0 && site.stale_if_error_ms > 0 && !self.failed_readers.insert((attempt, worker)) {
+            let mut reachable_readers = readers.iter().filter(|reader| !reader.is_avoided(self.plan.class));
+            if reachable_readers.any(|reader| !self.failed_readers.contains(&(attempt, reader.id))) {
+                site_failure_count = 0;
+            }
+        }
         let task = &mut self.tasks[attempt.task_index as usize];
         task.attempt_count -= 1;
         task.failure_count = task.failure_count.saturating_add(1);

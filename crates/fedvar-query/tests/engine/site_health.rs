@@ -67,17 +67,18 @@ async fn site_is_kept_while_one_reader_is_not_open() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reader_with_stale_data_is_asked_although_only_it_reports_the_outage() {
-    for holder in WORKERS {
+async fn reader_with_stale_data_is_asked_although_it_reports_the_outage() {
+    // If `reporter` is another reader, the third one gets the first two attempts.
+    for (holder, reporter) in WORKERS.into_iter().flat_map(|holder| WORKERS.map(|reporter| (holder, reporter))) {
         let cluster = Cluster::start(create_many_datasets()).await;
         let site = Site { id: "s0".into(), stale_if_error_ms: 3_600_000, ..Site::default() };
         cluster.change_catalog(CatalogChange::PutSite(site.into())).await;
         cluster.set_reaction(
             move |worker, site, _| if site == "s0" && worker != holder { fail_as_open(4) } else { ANSWER },
         );
-        report_condition(&cluster, &[holder], OPEN).await;
+        report_condition(&cluster, &[holder, reporter], OPEN).await;
         let document = cluster.run_query(json!({"kind": "count", "variant": "1:100:A:G"})).await;
-        assert_eq!(document["state"], "complete", "holder {holder}: {document}");
+        assert_eq!(document["state"], "complete", "holder {holder}, reporter {reporter}: {document}");
     }
 }
 
