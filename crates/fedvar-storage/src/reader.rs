@@ -310,7 +310,14 @@ impl SiteReader {
             let failure_count = self.0.metrics.failures.inc();
             self.record_health(Some(cause.clone()));
             if attempt_count >= get_max_attempt_count(kind, context.class) {
-                return Err(ReadError::SiteUnavailable(format!("read failed after {attempt_count} attempts: {cause}")));
+                // The attempts can end before the breaker opens, or can all be its trials. Either is still an outage.
+                let silence = self.0.permits.lock_schedule().find_suspect_silence(&path, Instant::now());
+                return Err(match (kind, silence) {
+                    (FailureKind::Throttled { .. } | FailureKind::Transient, Some(silence)) => {
+                        ReadError::CircuitOpen { silence, cause }
+                    }
+                    _ => ReadError::SiteUnavailable(format!("read failed after {attempt_count} attempts: {cause}")),
+                });
             }
             sleep(compute_retry_delay(kind, attempt_count, failure_count)).await;
             if matches!(kind, FailureKind::Rejected | FailureKind::Unreachable) {

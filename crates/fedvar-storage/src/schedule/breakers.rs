@@ -324,6 +324,12 @@ impl Breakers {
             || self.objects.get(path).is_some_and(|object| object.breaker.has_lost_request())
     }
 
+    /// Returns for how long the site, or the object at `path`, has returned no data, if that has made it suspect.
+    pub fn find_suspect_silence(&self, path: &str, state: ReaderState) -> Option<Duration> {
+        let suspect_breakers = self.list_breakers(path, state).filter(|(breaker, limits)| breaker.is_suspect(*limits));
+        suspect_breakers.map(|(breaker, limits)| breaker.get_silence(limits.now)).max()
+    }
+
     /// Returns the error of a read of `path` that began at `read_time`, or `None` if it can start or wait.
     pub fn find_read_error(&self, path: &str, read_time: Instant, state: ReaderState) -> Option<ReadError> {
         let now = self.get_time(state);

@@ -461,6 +461,10 @@ impl Schedule {
         self.breakers.is_failing_object(path, self.get_state(now))
     }
 
+    pub fn find_suspect_silence(&self, path: &str, now: Instant) -> Option<Duration> {
+        self.breakers.find_suspect_silence(path, self.get_state(now))
+    }
+
     /// Returns the error of a read of `path` that began at `read_time`, or `None` if it can start or wait.
     pub fn find_read_error(&self, path: &str, read_time: Instant, now: Instant) -> Option<ReadError> {
         let error = self.breakers.find_read_error(path, read_time, self.get_state(now))?;

@@ -48,6 +48,19 @@ async fn reads_fail_at_once_after_five_seconds_of_a_fault_and_succeed_five_secon
     }
 }
 
+/// A query with `timeout_s` waits for the site only after [`ReadError::CircuitOpen`].
+#[tokio::test(start_paused = true)]
+async fn sole_read_reports_an_outage_before_and_after_the_breaker_opens() {
+    let site = ModelSite::with_latency(1);
+    let reader = site.open_reader(34, &StorageTuning::default());
+    time_reads(&reader, 20, 20, 1, INTERACTIVE).await;
+    site.set_action(Action::FailAtGateway { status: 503, latency: SECOND / 1000, duration: Duration::ZERO });
+    for context in [INTERACTIVE, INTERACTIVE, INTERACTIVE, SCAN] {
+        let result = time_read(reader.clone(), 1, context).await;
+        assert!(matches!(result, Err(ReadError::CircuitOpen { .. })), "{result:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn short_fault_fails_no_read_and_a_scan_outlasts_a_longer_one() {
     for (context, fault_duration) in [(INTERACTIVE, 2 * SECOND), (SCAN, 20 * SECOND)] {
