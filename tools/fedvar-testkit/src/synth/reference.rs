@@ -48,17 +48,16 @@ fn format_sequence(contig: &Contig) -> String {
 /// Writes a GFF3 file with two transcripts for each gene.
 ///
 /// The sequence is random, so the transcript with the gene's whole exons, of which all but the last are coding, is marked
-/// as incomplete and untranslated. The main one keeps an open reading frame of each coding exon.
+/// as incomplete. The main one keeps an open reading frame of each coding exon.
 pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
     let mut text = "##gff-version 3\n".to_owned();
     for (gene, number) in model.genes.iter().zip(1..) {
         let (name, contig, coding_exons) = (&gene.name, &model.contigs[gene.contig_index], gene.get_coding_exons());
         let (main_exons, frames) = build_main_transcript(contig, gene);
         let mut features = vec![("gene", gene.span, format!("ID=gene:{name};Name={name}"))];
-        for (prefix, tag, exons, coding_parts) in [
-            ("NM", "MANE_Select", &main_exons, &frames[..]),
-            ("XM", "cds_start_NF;pseudo=true", &gene.exons, coding_exons),
-        ] {
+        for (prefix, tag, exons, coding_parts) in
+            [("NM", "MANE_Select", &main_exons, &frames[..]), ("XM", "cds_start_NF", &gene.exons, coding_exons)]
+        {
             let id = format!("{prefix}_9{number:05}.1");
             features.push(("mRNA", gene.span, format!("ID={id};Parent=gene:{name};transcript_id={id};tag={tag}")));
             for (feature_type, parts) in [("exon", &exons[..]), ("CDS", coding_parts)] {
