@@ -20,7 +20,7 @@ A transcript that has both a real gap and another frame in shared bases can stil
 
 As first built, an incomplete transcript's own exon was unmapped too. A tester showed that one common silent SNV there made rare `lof`, and even `splice_donor_variant`, inconclusive, and on the synthetic
 hospitals 41 of 41 misses were, against 2 before. A transcript that only lacks its start, and translates without a stop, has a known frame, so its bases now count as placed. Splice terms need no frame.
-The synthetic genes' second transcript is random sequence with stops, so it is marked `pseudo`, as RefSeq marks a coding sequence that is not translated, and such a further transcript is not searched.
+A further transcript that is marked `pseudo`, as RefSeq marks a coding sequence that is not translated, is not searched. The synthetic genes had that mark for a while; see [synthetic-transcripts](synthetic-transcripts.md).
 
 ## Types
 
@@ -49,5 +49,4 @@ The fuzz target `protein_target` takes any text, transcript and variant through 
 - A symbolic allele at a splice site is `intron_variant`, whose bases lacked those sites.
 - After a stop codon and an incomplete codon, the last three bases were taken for the stop. Such a stop is now an internal one.
 
-Two limits remain. A frameshift is searched for up to 10 residues before the first that changes, and further only within the repeat of a pure indel; one that keeps more residues by chance, or in a repeat
-that an intron interrupts, is missed under its protein name. A symbolic insertion just before an exon's leftmost base is read only with the splice site, as for `lof`.
+Two kinds of variant lay outside the searched bases; [targets-101](bugs/targets-101-unknown-effect-absent.md) has their fixes.

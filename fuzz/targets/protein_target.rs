@@ -78,21 +78,12 @@ libfuzzer_sys::fuzz_target!(|input: ([u8; BASE_COUNT / 4], [u8; 6], [u8; 6], &st
     // An unknown residue has no name that a target can state, and an approximate transcript names no variant.
     let name =
         effect.format_protein_change().filter(|name| !name.contains("Xaa") && !model.get_transcript().is_approximate);
-    // A frameshift is searched for in the 10 residues before the first that changes, and an insertion by its anchor base.
-    let parse_number =
-        |text: &str| text.split(|digit: char| !digit.is_ascii_digit()).find_map(|part| part.parse::<u64>().ok());
-    let numbers = [effect.format_transcript_change(), effect.format_protein_change()].map(|text| parse_number(&text?));
-    let is_beyond_margin =
-        matches!(numbers, [Some(base), Some(residue)] if residue > base / 3 + 10) || variant.alternate == "<INS>";
     let conditions = effect.terms.iter().map(|term| Condition { terms: term.into(), protein_change: None });
     for condition in conditions.chain(name.as_deref().map(|name| parse_condition(name).expect(name))) {
         let description = format!("{name:?} {:?} {variant:?} {:?}", condition.terms, model.get_transcript());
         let filter = create_filter(condition, &model, code).expect(&description);
         assert_ne!(filter.classify(&variant, Default::default(), &sequence), Match::No, "{description}");
         let interval = compute_certain_interval(&variant, Some(&sequence));
-        assert!(
-            is_beyond_margin || overlaps_any(&filter.list_searched_intervals(&sequence), interval),
-            "{description}"
-        );
+        assert!(overlaps_any(&filter.list_searched_intervals(&sequence), interval), "{description}");
     }
 });

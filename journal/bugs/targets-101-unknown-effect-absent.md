@@ -23,3 +23,22 @@ The alternatives are in [unknown-effects](../unknown-effects.md).
 
 `unknown_effects.rs` of `fedvar-consequence`, with the properties `deletion_is_found_by_the_name_of_its_coding_bases` and `mnv_is_found_by_its_own_name_and_by_that_of_each_codon`, and
 `test_variant_of_unknown_effect_is_related_to_a_protein_target`.
+
+## Variants that the filter did not read
+
+The filter classified two more kinds of variant rightly, but they were outside the bases that it reads ([fuzz-1](fuzz-1-bases-that-a-filter-does-not-read.md)).
+
+A symbolic insertion just before an exon has its only base in the intron. That base is now read. Extending every interval instead changed the echoed `regions` of `p.Asp2`, which a rule case showed.
+
+A frameshift can keep residues before the first that changes, and only 10 were searched.
+
+| Option | Result |
+| --- | --- |
+| Read all earlier coding bases | Exact. Each query for a stop would read half a gene in place of 33 bases, and any imprecise call there would make it inconclusive. |
+| Read from the exon's start | Misses a repeat that an intron interrupts, which is the reported case. |
+| Find the longest run of residues before the target that any other frame of the transcript also gives, and add 18 | Chosen. One pass over the transcript at planning. |
+
+It is exact for each deletion, each exact duplication, and each insertion of up to 50 bases. The fuzz target no longer exempts either kind.
+
+**Open.** An insertion of over 50 bases that encodes the next 18 or more residues with other codons, and then shifts the frame, is missed under its protein name. Only the first option finds it.
+`frameshift_after_a_long_synonymous_insertion_is_found_by_its_name` is expected to panic.

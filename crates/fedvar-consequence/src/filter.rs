@@ -103,6 +103,15 @@ impl Condition {
         self.terms.contains(Intergenic) && self.protein_change.is_none()
     }
 
+    /// Returns whether a symbolic insertion just before an exon can meet it, and is outside the bases of its terms.
+    fn needs_insertion_anchors(&self) -> bool {
+        match &self.protein_change {
+            Some(change) => change.count_added_residues() != Some(0),
+            // The bases of `lof` include the splice sites.
+            None => self.terms != LOSS_OF_FUNCTION && !(Missense | Synonymous).is_superset(self.terms),
+        }
+    }
+
     fn find_target(&self, model: &TranscriptModel) -> Option<ProteinTarget> {
         ProteinTarget::new(self.protein_change.as_ref()?, model.get_protein()?)
     }
@@ -316,8 +325,15 @@ impl ConsequenceFilter {
 
     /// Returns the sorted bases that every variant overlaps whose match is not [`Match::No`].
     pub fn list_searched_intervals(&self, sequence: &dyn ContigSequence) -> Vec<Interval> {
-        let intervals = self.transcripts.iter().flat_map(|transcript| {
-            let [_, searched] = self.get_prepared(transcript, sequence).list_intervals(self.condition.terms);
+        let needs_anchors = self.condition.needs_insertion_anchors();
+        let intervals = self.transcripts.iter().flat_map(|entry| {
+            let [_, mut searched] = self.get_prepared(entry, sequence).list_intervals(self.condition.terms);
+            // An insertion before an exon extends it, and the span of a symbolic one is only the intron's last base.
+            let follows_intron =
+                |start| entry.transcript.exons[1..].binary_search_by_key(&start, |exon| exon.start).is_ok();
+            for interval in searched.iter_mut().filter(|interval| needs_anchors && follows_intron(interval.start)) {
+                interval.start -= 1;
+            }
             searched
         });
         merge_intervals(

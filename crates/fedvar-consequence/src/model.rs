@@ -7,7 +7,6 @@ use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::transcript::Transcript;
 
 use crate::edit::{Span, convert_to_interval, orient_positions, touches_site};
-use crate::protein_target::FRAMESHIFT_MARGIN;
 use crate::residue::{GeneticCode, UNKNOWN};
 use crate::term::Consequence::*;
 use crate::term::{CODON_CHANGE, Consequence, ConsequenceSet, LENGTH_CHANGE, SPLICE_SITE};
@@ -230,15 +229,18 @@ impl TranscriptModel {
         };
         let whole_terms = TranscriptAblation | TranscriptAmplification;
         match &self.coding {
-            Some(CodingRegion { span, end_codons: [first_codon, last_codon], indexes, .. }) => {
+            Some(CodingRegion { span, end_codons: [first_codon, last_codon], indexes, translation }) => {
                 let codon_terms = CODON_CHANGE - (StartLost | StartRetained | StopLost | StopRetained);
                 let other_terms = CodingSequence | FeatureTruncation | CodingTranscript | whole_terms;
                 add_exon_parts(codon_terms | LENGTH_CHANGE | other_terms, span.clone());
                 add_exon_parts(StartLost | StartRetained, first_codon.clone());
                 add_exon_parts(StopLost | IncompleteTerminalCodon, last_codon.clone());
                 // A frameshift in the last codons can give the same protein.
-                let first_index = indexes.start.max(indexes.end - 3 * (FRAMESHIFT_MARGIN as i64 + 1));
-                add_exon_parts(StopRetained.into(), self.map_indexes(first_index..indexes.end));
+                if terms.contains(StopRetained) {
+                    let first_residue = translation.find_first_frameshift_index(translation.protein.len() - 1);
+                    let first_index = indexes.start + 3 * first_residue as i64;
+                    add_exon_parts(StopRetained.into(), self.map_indexes(first_index..indexes.end));
+                }
                 // An insertion beside a coding sequence that ends with its exon is at no base of the UTR.
                 add_exon_parts(FivePrimeUtr.into(), whole.start..span.start + i64::from(whole.start < span.start));
                 add_exon_parts(ThreePrimeUtr.into(), span.end - i64::from(span.end < whole.end)..whole.end);

@@ -6,13 +6,13 @@ use fedvar_genome::interval::Interval;
 
 use crate::change::{Operation, ProteinChange};
 use crate::edit::Span;
-use crate::model::TranscriptModel;
+use crate::model::{CodingRegion, TranscriptModel};
 use crate::protein_edit::ProteinEdit;
 use crate::residue::STOP;
 use crate::term::{Consequence, ConsequenceSet, LENGTH_CHANGE};
 
-/// A frameshift can keep this many residues by chance, beyond those of a repeat, before the first that differs.
-pub(crate) const FRAMESHIFT_MARGIN: usize = 10;
+/// A variant of unknown effect this many residues before a new tail or a new stop can be its frameshift.
+const FRAMESHIFT_MARGIN: usize = 10;
 
 #[derive(Clone, Debug)]
 pub(crate) enum ProteinTarget {
@@ -97,22 +97,35 @@ impl ProteinTarget {
 
     /// Returns the bases that a file must cover, and those that every selected variant overlaps.
     pub fn list_intervals(&self, model: &TranscriptModel) -> [Vec<Interval>; 2] {
-        self.map_codons(model).map(|span| model.convert_to_intervals(model.list_exon_parts(span)))
+        let [required, mut searched] = self.map_codons(model);
+        let CodingRegion { indexes, translation, .. } = model.coding.as_ref().expect("a target fits a protein");
+        if self.can_be_frameshift(&translation.protein) {
+            let first_residue =
+                translation.find_first_frameshift_index(self.compute_extent(&translation.protein).start);
+            let first_index = indexes.start + 3 * first_residue as i64;
+            searched.start = searched.start.min(model.map_indexes(first_index..first_index + 1).start);
+        }
+        [required, searched].map(|span| model.convert_to_intervals(model.list_exon_parts(span)))
     }
 
-    /// Returns the spans of [`Self::list_intervals`], with their introns.
+    fn can_be_frameshift(&self, protein: &[u8]) -> bool {
+        match self {
+            Self::Edit(ProteinEdit::Replacement { inserted, .. }) => inserted.last() == Some(&STOP),
+            Self::Edit(ProteinEdit::Silent(range)) => protein[range.end - 1] == STOP,
+            Self::NewTail { .. } => true,
+            Self::Residues(_) | Self::Edit(_) => false,
+        }
+    }
+
+    /// Returns the target's codons, and those in which a variant of unknown effect can have it, with their introns.
     pub fn map_codons(&self, model: &TranscriptModel) -> [Span; 2] {
         let coding = model.coding.as_ref().expect("a target fits a protein");
         let protein = &coding.translation.protein;
         let extent = self.compute_extent(protein);
         let margin = match self {
-            Self::Edit(ProteinEdit::Replacement { inserted, .. }) if inserted.last() == Some(&STOP) => {
-                FRAMESHIFT_MARGIN
-            }
+            _ if self.can_be_frameshift(protein) => FRAMESHIFT_MARGIN,
             Self::Edit(ProteinEdit::Replacement { range, inserted }) if range.len() != inserted.len() => 1,
-            Self::NewTail { .. } => FRAMESHIFT_MARGIN,
-            Self::Edit(ProteinEdit::Silent(range)) if protein[range.end - 1] == STOP => FRAMESHIFT_MARGIN,
-            Self::Residues(_) | Self::Edit(_) => 0,
+            _ => 0,
         };
         let searched = match self {
             // The deletion of any residue of a run gives the same protein.

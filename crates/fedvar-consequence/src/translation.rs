@@ -3,11 +3,15 @@
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::transcript::Transcript;
+use fedvar_genome::variant_type::MIN_STRUCTURAL_LENGTH;
 
 use crate::residue::{GeneticCode, SELENOCYSTEINE, STOP, UNKNOWN};
 
 /// The bases after the coding sequence that are kept, for the new stop after a frameshift or a lost stop codon.
 const TAIL_BASE_COUNT: u64 = 3000;
+
+/// The codons that the inserted bases of a small variant can have a part in.
+const MAX_INSERTED_RESIDUE_COUNT: usize = MIN_STRUCTURAL_LENGTH.div_ceil(3) as usize + 1;
 
 /// Shows that the transcript has bases that the reference lacks, or the reverse, so its positions do not map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -94,6 +98,20 @@ impl Translation {
                 && bases.clone().skip(3 * offset).take(3).eq(*b"TGA");
             if is_selenocysteine { SELENOCYSTEINE } else { residue }
         })
+    }
+
+    /// Returns the first residue whose codon can have a frameshift that changes no residue before `index`.
+    ///
+    /// After the inserted bases, such a variant reads the transcript at another offset, where it must give the same residues.
+    pub fn find_first_frameshift_index(&self, index: usize) -> usize {
+        let count_kept_residues = |start: usize| {
+            let codons = self.bases[..start + 3].rchunks_exact(3);
+            let residues = codons.flat_map(|codon| self.code.translate_bases(codon.iter().copied()));
+            residues.zip(self.protein[..index].iter().rev()).take_while(|&(new, &old)| new == old).count()
+        };
+        // Each is the offset of the codon that is read as the residue before `index`.
+        let starts = (0..self.bases.len().saturating_sub(2)).filter(|start| start % 3 != 0);
+        index.saturating_sub(starts.map(count_kept_residues).max().unwrap_or(0) + MAX_INSERTED_RESIDUE_COUNT)
     }
 
     pub fn has_stop(&self) -> bool {

@@ -250,22 +250,53 @@ fn mnv_is_found_by_its_own_name_and_by_that_of_each_codon() {
     assert!(checked_count > 8000, "{checked_count}");
 }
 
-/// An open bug: the insertion's anchor base is in the intron, which the filter does not read.
+/// The insertion's anchor base is in the intron, which splits the codon of Trp6.
 #[test]
-#[should_panic(expected = "frameshift Variant")]
 fn symbolic_insertion_before_an_exon_is_found_by_its_possible_terms() {
-    let gene = Gene::new(CODING_BASES, false);
-    let variant = Variant { position: 47, reference: "G".into(), alternate: "<INS>".into(), end: 47 };
-    assert_found(&gene.translate(GeneticCode::Standard).unwrap(), "frameshift", &variant, &gene.sequence);
+    for gene in [false, true].map(|is_reverse| Gene::new(CODING_BASES, is_reverse)) {
+        let position = gene.transcript.exons[1].start - 1;
+        let variant = Variant { position, reference: "N".into(), alternate: "<INS>".into(), end: position };
+        for text in ["frameshift", "inframe_insertion", "stop_gained", "lof", "p.Trp6", "p.Trp6fs", "p.Trp6_Tyr7insAla"]
+        {
+            assert_found(&gene.translate(GeneticCode::Standard).unwrap(), text, &variant, &gene.sequence);
+        }
+    }
 }
 
-/// An open bug: the intron ends the deletion's repeat, and the lysines continue for over 10 residues after it.
+/// The intron ends the repeat of the variant, and the lysines continue for 35 residues after it.
 #[test]
-#[should_panic(expected = "fs Variant")]
 fn frameshift_in_an_interrupted_repeat_is_found_by_its_name() {
-    let gene = Gene::new(&format!("ATG{}GCTTAA", "AAA".repeat(20)), false);
-    let (model, variant) = (gene.translate(GeneticCode::Standard).unwrap(), gene.map_change("c.5del").unwrap());
-    let effect = model.predict_effect(&variant, Default::default(), &gene.sequence);
-    assert!(effect.format_protein_change().unwrap().starts_with("p.Ala22"));
-    assert_found(&model, "p.Ala22fs", &variant, &gene.sequence);
+    for is_reverse in [false, true] {
+        for (last_codons, change, name) in
+            [("GCTTAA", "c.5del", "p.Ala42"), ("GCTTAA", "c.5dup", "p.Ala42"), ("GTAGCTTAA", "c.5del", "p.Val42Ter")]
+        {
+            let gene = Gene::new(&format!("ATG{}{last_codons}", "AAA".repeat(40)), is_reverse);
+            let (model, variant) = (gene.translate(GeneticCode::Standard).unwrap(), gene.map_change(change).unwrap());
+            let own_name =
+                model.predict_effect(&variant, Default::default(), &gene.sequence).format_protein_change().unwrap();
+            assert!(own_name.starts_with(name), "{own_name}");
+            assert_found(&model, &own_name, &variant, &gene.sequence);
+        }
+    }
+}
+
+/// Returns a gene of 40 alanines, and an insertion after its second codon that repeats `codon_count` with other bases.
+fn create_synonymous_insertion(codon_count: usize) -> (Gene, Variant) {
+    let gene = Gene::new(&format!("ATG{}TAA", "GCT".repeat(40)), false);
+    let variant = gene.map_change(&format!("c.6_7ins{}A", "GCC".repeat(codon_count))).unwrap();
+    (gene, variant)
+}
+
+#[test]
+fn frameshift_after_a_short_synonymous_insertion_is_found_by_its_name() {
+    let (gene, variant) = create_synonymous_insertion(16);
+    assert_found(&gene.translate(GeneticCode::Standard).unwrap(), "p.Ala19fs", &variant, &gene.sequence);
+}
+
+/// An open bug: only reading all earlier coding bases would find an insertion of any length.
+#[test]
+#[should_panic(expected = "p.Ala33fs Variant")]
+fn frameshift_after_a_long_synonymous_insertion_is_found_by_its_name() {
+    let (gene, variant) = create_synonymous_insertion(30);
+    assert_found(&gene.translate(GeneticCode::Standard).unwrap(), "p.Ala33fs", &variant, &gene.sequence);
 }
