@@ -116,6 +116,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [step-counting](step-counting.md): Tracks of a subset of people are counted by cohort
 - [summary-format](summary-format.md): The summary format
 - [summary-parts](summary-parts.md): Summarizing in parts, from buckets, and by shard
+- [synthetic-transcripts](synthetic-transcripts.md): The synthetic genes' misses for `lof` are rightly inconclusive
 - [targets-and-lists](targets-and-lists.md): Targets, lists and exports
 - [test-suites-in-turn](test-suites-in-turn.md): The test suites run in turn
 - [tuning-switches](tuning-switches.md): Which `--tuning` switches stay

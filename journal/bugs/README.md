@@ -85,7 +85,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [calls-119-dosage-with-a-trusted-index](calls-119-dosage-with-a-trusted-index.md): A dataset with `trust_index` ignored `min_dosage`
 - [calls-120-inexact-limit](calls-120-inexact-limit.md): A variant at the limit of `max_carrier_frequency` was "absent"
 - [calls-121-overlapping-variants-of-two-assemblies](calls-121-overlapping-variants-of-two-assemblies.md): `overlapping_variant_count` counted a variant once for each assembly
-- [calls-122-contig-of-unconsulted-datasets](calls-122-contig-of-unconsulted-datasets.md): A contig of only unconsulted datasets is not refused (open)
+- [calls-122-contig-of-unconsulted-datasets](calls-122-contig-of-unconsulted-datasets.md): A contig of only unconsulted datasets was not refused
 - [calls-123-witness-beyond-the-blocks](calls-123-witness-beyond-the-blocks.md): Two regressions that `feature_pairs` found before the release
 - [calls-124-miss-in-a-run](calls-124-miss-in-a-run.md): A miss inside one person's long run of SNVs is inconclusive
 - [clients-101-page-drops-conditions](clients-101-page-drops-conditions.md): The page dropped "Two alleles or more" and showed "Present"
@@ -251,7 +251,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [found-withdrawn-reference-call](found-withdrawn-reference-call.md): A withdrawn person's `0/0` gave a stray indel the frequency 1
 - [found-wrong-end-absent](found-wrong-end-absent.md): A misread end made a carried deletion absent
 - [found-zero-depth-beside-copy-number](found-zero-depth-beside-copy-number.md): `0/0` with DP 0 was a call on a record with CN
-- [fuzz-1-bases-that-a-filter-does-not-read](fuzz-1-bases-that-a-filter-does-not-read.md): Two variants lie outside the bases that their filter reads (open)
+- [fuzz-1-bases-that-a-filter-does-not-read](fuzz-1-bases-that-a-filter-does-not-read.md): Two variants lay outside the bases that their filter reads
 - [guard-1-permit-freed-early](guard-1-permit-freed-early.md): A permit was freed while the site could still be working
 - [guard-2-replaced-connection-and-lower-duration](guard-2-replaced-connection-and-lower-duration.md): The cap after a replaced connection or a lower read duration
 - [guard-3-related-variants](guard-3-related-variants.md): A dataset that allows only `exists` disclosed counts

@@ -25,3 +25,13 @@ After `coordinator replace`, emptied coordinators at all addresses of the outdat
 **Cost.** To restore into emptied coordinators, the former workers must be stopped first, as the manual already says. They used to exit by themselves.
 
 **Tests.** `test_non_voter_is_refused_at_a_new_address`, `test_running_worker_prevents_a_second_cluster`, and the expected failure `test_emptied_peers_create_no_second_cluster_without_a_worker`.
+
+## A second look
+
+The open case has no fix inside the service. Take two histories: a first start of A, B and C, and a cluster whose C was replaced by D, after which A, B and C are emptied and started while D and all workers are down.
+The three processes have equal disks, options and messages in both, so they act alike, and the first must create a cluster.
+
+| Further option | Verdict |
+| --- | --- |
+| An option that forbids a creation, like etcd's `initial-cluster-state=existing` | The operator must edit the same line at the same time as `peers`, whose edit already closes the case. |
+| A marker outside the data directory | A new machine lacks it too, and the supplied units can write nowhere else. |

@@ -20,4 +20,8 @@ restore forgets the withdrawals of removed datasets.
 
 **Tests.** `tests/withdrawals/test_lasting_withdrawals.py`, and `fault_of_one_row_hides_no_withdrawal` in `fedvar-formats`.
 
-**Open.** A second tester showed that, after a removal, a withdrawn person's sites-only file is accepted without `person`, because only names are compared. `tests/coverage/test_remaining_cases.py` shows it.
+## A sites-only file after a removal
+
+A second tester showed that, after a removal, a withdrawn person's sites-only file was accepted without `person`, because only names were compared. A site with a former withdrawal now has the rule
+of a dataset with one: each added sites-only file needs its owner or `aggregate`. Comparing paths would have missed a renamed file, and one that the removed dataset never had.
+The cost is that value in the manifest, until the site is removed. `test_removal_does_not_admit_a_withdrawn_persons_file_without_its_owner` covers files and a summary.

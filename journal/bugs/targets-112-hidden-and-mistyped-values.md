@@ -12,3 +12,11 @@ Beside `unknown_values`, an answer omits `no_genotypes`. With `people`, an uncov
 `unknown_values` from its entries' reasons, so dropping it earlier could have left none, and given "absent".
 
 Test: `test_lone_value_that_no_sheet_shows_is_refused_unless_a_carrier_can_have_it`.
+
+## With `sites` or `datasets`
+
+The exception was wider than its reason in one way, and narrower in another: it applied also if the selection had every dataset with the column, and not to `exclude_sites`, where a right value was refused.
+It now applies exactly if the query leaves out a dataset that has the column and is open to the user.
+
+**Open.** Only that dataset's sheet could then tell a typing error from a right value. Reading it would send a query to a site that the user has excluded, and that the query's audit record does not name.
+The answer is inconclusive, and never wrong. `test_mistyped_value_is_refused_beside_an_unselected_dataset` is expected to fail.

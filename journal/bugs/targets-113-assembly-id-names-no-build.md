@@ -14,6 +14,13 @@ Without a reference, an ID that contains a build's name and is no alias is refus
 ## Cost
 
 A cluster cannot have two references of one build. An assembly that an earlier release registered so keeps answering: a stated build is compared with that of its reference, and a target in a pseudoautosomal
-region is refused with the remedy. If its ID contains no build's name, a client still cannot compare a file's header with it, so the changelog tells admins to register it again.
+region is refused with the remedy.
 
-Tests: `test_unnamed_build.py`, whose second test is expected to fail and has no reference, and the end of `summary_with_moved_records_needs_an_assembly_that_moves_them`. The refusals on an earlier release's assembly were checked on a cluster that 0.4 had written, and have no test.
+## Without a reference
+
+`ref38` could still be registered without a reference, and then a list of GRCh37 was answered. With a reference it was not, because each entry carries its stated build to the service; only `annotate` ignored a header without lengths.
+
+A registration now stores the build that the contig lengths in its headers identify. If the datasets of such an assembly agree, that build counts like a reference's. `annotate` sends its header's build in its check.
+Refusing those datasets instead would have blocked the next registration of each existing one. A dataset of 0.4 gets its build at its next registration, and where no header has a length, nothing tells the build.
+
+Tests: `test_unnamed_build.py`, and the end of `summary_with_moved_records_needs_an_assembly_that_moves_them`. The refusals on an earlier release's assembly were checked on a cluster that 0.4 had written, and have no test.

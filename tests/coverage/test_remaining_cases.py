@@ -2,7 +2,6 @@
 
 import pytest
 from support.federation import format_snv
-from support.known_bugs import check_promise
 from support.polling import wait_until
 from support.sample_data import write_reference
 from support.sources import write_sources
@@ -10,7 +9,6 @@ from support.watches import Members
 
 
 @pytest.mark.parametrize("is_summary", [False, True])
-@pytest.mark.known_bug("privacy-103", "a file of one contig can have one person of a group")
 def test_no_group_has_one_person_with_a_file_of_a_contig(federation, is_summary):
     """One case and ten controls have a file of chrM."""
     people = [f"P{index}" for index in range(20)]
@@ -30,7 +28,7 @@ def test_no_group_has_one_person_with_a_file_of_a_contig(federation, is_summary)
 
     assert min(list_sizes("chr1:100:A:G")) >= 5
     sizes = list_sizes("chrM:3243:A:G")
-    check_promise(not any(0 < size < 5 for size in sizes), sizes)
+    assert sorted(filter(None, sizes)) == [5, 6]
 
 
 def test_watch_of_a_mitochondrial_identifier_can_name_hg19(federation):
@@ -51,7 +49,6 @@ def test_watch_of_a_mitochondrial_identifier_can_name_hg19(federation):
     assert code is None
 
 
-@pytest.mark.known_bug("privacy-102", "a withdrawn person's sites-only file returns without its owner")
 def test_removal_does_not_admit_a_withdrawn_persons_file_without_its_owner(federation):
     paths = [
         federation.write_vcf("c", "P1", [format_snv(100)]),
@@ -63,6 +60,11 @@ def test_removal_does_not_admit_a_withdrawn_persons_file_without_its_owner(feder
     federation.add_dataset(*paths, check=False)
     assert federation.get_result(variant="chr1:200:A:G")["verdict"] != "present"
     federation.run_command("dataset", "remove", "lab")
-    federation.add_dataset(*paths, check=False)
-    document = federation.run_query(variant="chr1:200:A:G")
-    check_promise((document.get("result") or {}).get("verdict") != "present", document)
+    federation.run_command("summarize", "--manifest", federation.write_table("all.tsv", *paths), "--output", "summary")
+    for source in (paths, ["--summary", "summary"]):
+        message = federation.add_dataset(*source, check=False).stderr
+        assert "sites-only files have no person" in message and "removed dataset lab" in message, message
+    assert "error" in federation.run_query(variant="chr1:200:A:G")
+    federation.write_table("files.tsv", "path person", "c.vcf.gz ", "s.vcf.gz aggregate")
+    federation.add_dataset("--manifest", "files.tsv")
+    assert federation.get_result(variant="chr1:200:A:G")["verdict"] == "present"

@@ -5,10 +5,10 @@ import time
 import pytest
 import urllib3
 from support.federation import format_snv
-from support.known_bugs import check_promise
-from support.polling import poll_condition, wait_until
+from support.polling import wait_until
 
 PEOPLE = [f"P{index}" for index in range(6)]
+SEX_ROWS = [f"{person} {'male' if index < 3 else 'female'}" for index, person in enumerate(PEOPLE)]
 
 
 def write_sheet(federation, withdrawn_cell, people=PEOPLE, sex="female"):
@@ -42,27 +42,31 @@ def test_withdrawal_and_added_row_keep_the_ploidies(federation):
     assert federation.get_result(variant="chrY:5000000:A:G")["allele_number"] == 5
 
 
-def reorder_sheet(federation):
-    """Returns the count of two males' calls on X after a reordering of their sheet, and the dataset's path."""
+def edit_sexes(federation, rows):
+    """Registers P0 to P2 as males. Returns the count on X after an edit of the sheet to `rows`, and the path."""
     path = register_cohort(federation)
-    write_sheet(federation, 0, sex="male")
+    federation.write_table("samples.tsv", "sample sex", *SEX_ROWS, "other female")
     federation.add_dataset(path, "--sex-column", "sex")
-    write_sheet(federation, 0, PEOPLE[::-1], "male")
+    federation.write_table("samples.tsv", "sample sex", *rows)
     return federation.run_query(variant="chrX:5000000:A:G"), path
 
 
-def test_reordered_sheet_gives_no_count_without_the_sexes(federation):
-    document, path = reorder_sheet(federation)
-    assert document["state"] == "partial" or document["result"]["allele_number"] == 6
+@pytest.mark.parametrize("first_rows", [["P0 female"], []])
+def test_changed_sex_or_deleted_row_gives_no_count_until_a_registration(federation, first_rows):
+    document, path = edit_sexes(federation, [*first_rows, *SEX_ROWS[1:]])
+    assert document["state"] == "partial"
     assert "samples.tsv" in federation.get_status()["sites"][0]["error"]
     federation.add_dataset(path)
-    assert federation.get_result(variant="chrX:5000000:A:G")["allele_number"] == 6
+    assert federation.get_result(variant="chrX:5000000:A:G")["allele_number"] == 10
 
 
-@pytest.mark.known_bug("files-107", "X and Y are partial after an edit of the sexes or of the order of the rows")
-def test_reordered_sheet_keeps_x_complete(federation):
-    document, _ = reorder_sheet(federation)
-    check_promise(document["state"] == "complete", document)
+def test_moved_and_inserted_rows_keep_each_persons_ploidy(federation):
+    document, _ = edit_sexes(federation, [*SEX_ROWS[:2:-1], "new male", *SEX_ROWS[2::-1]])
+    assert document["state"] == "complete"
+    assert (
+        document["result"]["allele_number"],
+        federation.get_result(variant="chrY:5000000:A:G")["allele_number"],
+    ) == (9, 3)
 
 
 def test_outage_restores_no_sheet_that_changed_without_changing_its_size(federation):
@@ -93,9 +97,3 @@ def test_unchanged_sheet_is_confirmed_and_not_parsed_again(federation):
     write_sheet(federation, 1)
     time.sleep(1)
     assert count_females(federation)["state"] == "partial"
-
-
-@pytest.mark.known_bug("files-108", "the first query with people waits until the sheet is generalized")
-def test_sheet_is_parsed_before_the_first_query(federation):
-    register_cohort(federation, "--queryable-columns", "sex", cache_ttl_s=300)
-    check_promise(poll_condition(lambda: count_parsed_sheets(federation), 5), "no parsed sheet")

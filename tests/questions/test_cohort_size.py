@@ -181,8 +181,8 @@ def test_lone_value_that_no_sheet_shows_is_refused_unless_a_carrier_can_have_it(
     federation.add_dataset(path, *SHEET_OPTIONS)
     for target in ({"variant": "chr1:1200:A:G"}, {"region": "chr1:1100-1200"}):
         request = target | {"people": {"status": ["contrl"]}}
-        assert federation.run_query(**request)["error"]["code"] == "unknown_value"
-        assert federation.get_result(**request, datasets=["lab"])["verdict_reasons"] == ["no_genotypes"]
+        for selection in ({}, {"datasets": ["lab"]}, {"sites": ["a"]}):
+            assert federation.run_query(**request, **selection)["error"]["code"] == "unknown_value"
     for target in ({"variant": "chr1:100:A:G"}, {"region": "chr1:1-200"}):
         result = federation.get_result(**target, people={"status": ["case"]})
         assert result["verdict_reasons"] == ["unknown_values"]
@@ -190,6 +190,31 @@ def test_lone_value_that_no_sheet_shows_is_refused_unless_a_carrier_can_have_it(
         "query", "count", "chr1:100:A:G", "--people=status=case", "--by-site", check=False
     ).stdout
     assert "Nobody selected in" in output and "not covered" not in output.lower()
+
+
+def query_beside_other_dataset(tmp_path, value):
+    """Returns the answer of a dataset of controls, if an unselected one has cases."""
+    with start_federation(tmp_path) as federation:
+        for dataset_id, status in (("lab", "control"), ("clinic", "case")):
+            names = [f"{dataset_id}{index}" for index in range(5)]
+            path = federation.write_vcf(dataset_id, " ".join(names), [format_snv(100, " ".join(["0/1"] * 5))])
+            sheet = federation.write_table(
+                f"{dataset_id}.tsv", "sample status", *(f"{name} {status}" for name in names)
+            )
+            federation.add_dataset(
+                path, "--samples", sheet.name, "--queryable-columns", "status", dataset_id=dataset_id
+            )
+        return federation.run_query(variant="chr1:100:A:G", people={"status": [value]}, datasets=["lab"])
+
+
+def test_value_of_only_an_unselected_dataset_is_answered(tmp_path):
+    assert query_beside_other_dataset(tmp_path, "case")["result"]["verdict_reasons"] == ["no_genotypes"]
+
+
+@pytest.mark.known_bug("targets-112", "an unselected dataset may have the value, and is not read")
+def test_mistyped_value_is_refused_beside_an_unselected_dataset(tmp_path):
+    document = query_beside_other_dataset(tmp_path, "contrl")
+    check_promise(document.get("error", {}).get("code") == "unknown_value", document)
 
 
 def list_group_sizes(federation, variant, field="sample_count"):
@@ -229,6 +254,62 @@ def test_no_group_has_one_male(federation):
     federation.add_dataset(path, "--samples", "samples.tsv", "--queryable-columns", "status", "--sex-column", "sex")
     assert list_group_sizes(federation, "chrX:5000000:A:G", "hemizygous_count") == {None: 5, "control": 6}
     assert list_group_sizes(federation, "chrX:5000000:A:G") == {None: 5, "case": 9, "control": 16}
+
+
+@pytest.mark.parametrize(
+    ("male_case_count", "expected"), [(1, {None: 5, "control": 6}), (5, {"case": 5, "control": 10})]
+)
+def test_no_group_has_one_called_male_without_a_sex_column(federation, male_case_count, expected):
+    rows = ["case M"] * male_case_count + ["case F"] * 9 + ["control M"] * 10 + ["control F"] * 10
+    calls = " ".join("1" if row.endswith("M") else "." for row in rows)
+    names = " ".join(f"P{index}" for index in range(len(rows)))
+    path = federation.write_vcf("cohort", names, [format_snv(5_000_000, calls, "chrY")])
+    federation.write_table("samples.tsv", "sample status Sex", *(f"P{index} {row}" for index, row in enumerate(rows)))
+    federation.add_dataset(path, "--samples", "samples.tsv", "--queryable-columns", "status")
+    assert list_group_sizes(federation, "chrY:5000000:A:G", "called_sample_count") == expected
+
+
+def register_patients(federation, is_summary, record_lists, targets=()):
+    """Ten cases and ten controls have a file each."""
+    lines = [federation.write_vcf(f"P{index}", f"P{index}", records) for index, records in enumerate(record_lists)]
+    federation.write_table(
+        "files.tsv", "path targets_path", *map(" ".join, itertools.zip_longest(lines, targets, fillvalue=""))
+    )
+    federation.write_table("samples.tsv", "sample status", *(f"P{i} {['case', 'control'][i // 10]}" for i in range(20)))
+    source = ["--manifest", "files.tsv"]
+    if is_summary:
+        federation.run_command("summarize", *source, "--output", "patient-summary")
+        source = ["--summary", "patient-summary"]
+    federation.add_dataset(*source, "--samples", "samples.tsv", "--queryable-columns", "status")
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+@pytest.mark.parametrize("cause", ["contig", "gap", "targets"])
+@pytest.mark.parametrize("covered_case_count", [1, 5])
+def test_coverage_hides_values_only_if_it_leaves_too_few_of_a_group(tmp_path, is_summary, cause, covered_case_count):
+    """All controls and some cases cover the variant, by a record on Y, a shard of chr1, or 2% more targets."""
+    is_covered = [not covered_case_count <= index < 10 for index in range(20)]
+    variant = "chrY:5000000:A:G" if cause == "contig" else "chr1:100100:A:G"
+    if cause == "gap":
+        positions = [
+            [*range(100, 11_100, 10), *range(*((11_100, 200_000) if flag else (189_000, 200_000)), 10)]
+            for flag in is_covered
+        ]
+        record_lists = [[format_snv(position) for position in own_positions] for own_positions in positions]
+    else:
+        contig, position = variant.split(":")[:2]
+        record_lists = [[format_snv(100), *[format_snv(int(position), "0/1", contig)] * flag] for flag in is_covered]
+    with start_federation(tmp_path) as federation:
+        federation.write_table("False.bed", "chr1 0 99000")
+        federation.write_table("True.bed", "chr1 0 101000")
+        register_patients(
+            federation, is_summary, record_lists, [f"{flag}.bed" for flag in is_covered if cause == "targets"]
+        )
+        expected_sizes = {
+            1: ({None: 5, "control": 6}, {None: 5, "case": 9, "control": 6}),
+            5: ({"case": 5, "control": 10}, {"case": 10, "control": 10}),
+        }[covered_case_count]
+        assert (list_group_sizes(federation, variant), list_group_sizes(federation, "chr1:100:A:G")) == expected_sizes
 
 
 @pytest.mark.known_bug("privacy-103", "missing calls leave one called person in a group")

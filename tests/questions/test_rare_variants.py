@@ -1,7 +1,6 @@
 """The frequency that `max_carrier_frequency` tests."""
 
 import pytest
-from support.known_bugs import check_promise
 from support.simple_gene import (
     EXONS,
     STOP_GAINED,
@@ -95,7 +94,6 @@ def test_only_a_rare_hidden_variant_keeps_a_miss_open(federation, options, carri
     assert get_verdict(federation, **RARE_LOSS_OF_FUNCTION, **options) == expected
 
 
-@pytest.mark.known_bug("calls-122", "with people and a frequency, a contig of only unconsulted datasets is not refused")
 def test_contig_of_only_datasets_without_the_column_is_refused(federation):
     federation.write_table("sheet.tsv", "sample status", "P0 affected")
     clinic = federation.write_vcf("clinic", "P0", [format_record((100, "A", "G"), "0/1")])
@@ -105,4 +103,4 @@ def test_contig_of_only_datasets_without_the_column_is_refused(federation):
     request = {"region": "chr2:50-150", "people": {"status": ["affected"]}}
     assert federation.run_query(**request)["error"]["code"] == "no_coverage"
     document = federation.run_query(**request, filter={"max_carrier_frequency": 0.5})
-    check_promise(document.get("error", {}).get("code") == "no_coverage", document)
+    assert document["error"]["code"] == "no_coverage"

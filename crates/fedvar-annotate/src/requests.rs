@@ -123,7 +123,13 @@ impl ScannedFile {
         let find_length = |name: &String| Some((name.clone(), *self.header.contig_lengths.get(name)?));
         let contig_lengths = self.contig_names.iter().filter_map(find_length).collect();
         let request = Request::new(Method::POST, &["v1", "annotations", "check"]);
-        let request = request.with_json(&AnnotationCheck { allele_count: self.count_variants(), contig_lengths });
+        // Only the service knows the build of an ID that names none.
+        let stated_assembly = self.stated_assembly.name.filter(|&name| name != options.assembly).map(String::from);
+        let request = request.with_json(&AnnotationCheck {
+            allele_count: self.count_variants(),
+            contig_lengths,
+            stated_assembly,
+        });
         let outcome = client.fetch_bytes(&Request { parameters: options.list_parameters(), ..request }).await;
         outcome.map(drop).with_context(|| format!("cannot annotate {} alleles", self.count_variants()))
     }

@@ -72,6 +72,9 @@ pub struct AnnotationCheck {
     /// The lengths that the file declares for its contigs.
     #[serde(default)]
     pub contig_lengths: BTreeMap<String, u64>,
+    /// The assembly that the file's header states, such as `GRCh37`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stated_assembly: Option<String>,
 }
 
 /// The fields of these names in a variant's `count`. An inconclusive variant has only `sample_count`.

@@ -324,7 +324,7 @@ impl ContigCoverage {
     }
 
     /// Returns the sorted intervals in which the files of `stratum`, or else all files, cover some of `types`.
-    pub(crate) fn list_stratum_intervals(&self, stratum: Option<u32>, types: TypeSet) -> Vec<Interval> {
+    pub fn list_stratum_intervals(&self, stratum: Option<u32>, types: TypeSet) -> Vec<Interval> {
         let files =
             stratum.map_or_else(|| self.iter_files().collect(), |stratum| Vec::from_iter(self.get_files(stratum)));
         let files = files.into_iter().filter(|file| file.types.overlaps(types));

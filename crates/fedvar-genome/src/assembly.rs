@@ -44,7 +44,7 @@ const FOREIGN_CONTIGS: [(&str, u64, &str); 5] = [
     ("1", 195_154_279, "GRCm39"),
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum HumanAssembly {
     Grch37,
     Grch38,
@@ -68,6 +68,16 @@ impl HumanAssembly {
     pub fn from_x_length(base_count: u64) -> Option<Self> {
         let has_length = |assembly: &Self| assembly.get_contig_length(&ContigKey::new("X")) == Some(base_count);
         [Self::Grch37, Self::Grch38].into_iter().find(has_length)
+    }
+
+    /// Returns the assembly of the nuclear contigs among `lengths`, unless they are those of none or of both.
+    pub fn from_lengths<'a>(lengths: impl IntoIterator<Item = (&'a ContigKey, u64)>) -> Option<Self> {
+        let identify_contig = |(key, base_count): (&ContigKey, u64)| {
+            let has_length = |assembly: &Self| assembly.get_contig_length(key) == Some(base_count);
+            [Self::Grch37, Self::Grch38].into_iter().find(has_length).filter(|_| !key.is_mitochondrial())
+        };
+        let mut assemblies = lengths.into_iter().filter_map(identify_contig);
+        assemblies.next().filter(|&first| assemblies.all(|other| other == first))
     }
 
     pub fn name(self) -> &'static str {

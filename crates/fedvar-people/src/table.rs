@@ -11,6 +11,9 @@ use crate::column::ColumnTypes;
 use crate::condition::{Condition, Truth};
 use crate::generalize::generalize_strata;
 
+/// Bounds the generalizations of one table. After this many, every remaining subset divides the strata.
+const MAX_SUBSET_ROUND_COUNT: usize = 4;
+
 /// By a cell of each column, the positions in [`PeopleTable::people`] of those who have these cells.
 pub(crate) type Classes = IndexMap<Vec<CellIndex>, Vec<u32>>;
 
@@ -98,6 +101,62 @@ impl PeopleTable {
         };
         let classes = classes.into_iter().map(import_class).collect();
         (Self { columns, people: self.people, classes }, changed_counts)
+    }
+
+    /// Does [`Self::generalize`], and also divides the strata by each of `subset_count` subsets of the people that
+    /// would otherwise have too few people of a class. `is_in_subset` takes a subset's index and a person number.
+    ///
+    /// A subset that leaves no class too small costs nobody a value.
+    pub fn generalize_for_subsets<Stratum: Ord + Hash>(
+        self,
+        min_cohort_size: u32,
+        find_stratum: impl Fn(u32) -> Stratum,
+        subset_count: usize,
+        is_in_subset: impl Fn(usize, u32) -> bool,
+    ) -> (Self, Vec<u32>) {
+        let (mut dividing_indexes, mut other_indexes) = (Vec::new(), (0..subset_count).collect_vec());
+        for round_number in 1.. {
+            let find_part = |person| {
+                let memberships = dividing_indexes.iter().map(|&index| is_in_subset(index, person));
+                (find_stratum(person), memberships.collect_vec())
+            };
+            if other_indexes.is_empty() {
+                return self.generalize(min_cohort_size, find_part);
+            }
+            let (table, changed_counts) = self.clone().generalize(min_cohort_size, find_part);
+            let cohorts = table.list_cohorts(min_cohort_size as usize, &find_stratum);
+            let isolates_people = |index: usize| {
+                cohorts.iter().any(|people| {
+                    let members = people.iter().filter(|&&person| is_in_subset(index, person));
+                    (1..min_cohort_size as usize).contains(&members.take(min_cohort_size as usize).count())
+                })
+            };
+            let isolating_indexes = other_indexes.extract_if(.., |index| isolates_people(*index)).collect_vec();
+            if isolating_indexes.is_empty() {
+                return (table, changed_counts);
+            }
+            dividing_indexes.extend(isolating_indexes);
+            if round_number == MAX_SUBSET_ROUND_COUNT {
+                dividing_indexes.append(&mut other_indexes);
+            }
+        }
+        unreachable!("the round after MAX_SUBSET_ROUND_COUNT has no other subset")
+    }
+
+    /// Returns the people of each class, and those of each of its strata, if they are at least `min_size`.
+    fn list_cohorts<Stratum: Ord + Hash>(
+        &self,
+        min_size: usize,
+        find_stratum: impl Fn(u32) -> Stratum,
+    ) -> Vec<Vec<u32>> {
+        let mut cohorts = Vec::new();
+        for people in (0..self.count_classes()).map(|class_index| self.iter_people(class_index)) {
+            let strata = people.clone().into_group_map_by(|&person| find_stratum(person));
+            cohorts.extend((strata.len() > 1).then(|| people.collect_vec()));
+            cohorts.extend(strata.into_values());
+        }
+        cohorts.retain(|people| people.len() >= min_size);
+        cohorts
     }
 
     pub fn count_classes(&self) -> usize {

@@ -308,3 +308,39 @@ fn no_selection_isolates_people_among_those_who_are_covered() {
         );
     }
 }
+
+#[test]
+fn no_subset_isolates_people_and_a_harmless_one_hides_no_value() {
+    let (types, mut harmless_count) = (create_types(), 0);
+    let list_classes = |table: &PeopleTable| {
+        (0..table.count_classes()).map(|index| table.iter_people(index).sorted().collect_vec()).collect_vec()
+    };
+    for seed in 0..300 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (min_size, person_count) = (random.random_range(2..=5), random.random_range(5..120));
+        let mut true_table = PeopleTable::new(["status"], &types);
+        for person in 0..person_count {
+            true_table.add_person(person, [draw_values(random, "status", 1).concat().as_str()]);
+        }
+        let draw_subset = |_| {
+            let probability = *[0.03, 0.3, 0.7, 0.98].choose(random).unwrap();
+            BTreeSet::from_iter((0..person_count).filter(|_| random.random_bool(probability)))
+        };
+        let subsets = (0..seed % 7).map(draw_subset).collect_vec();
+        let isolates_people = |classes: &[Vec<u32>], accepts_whole_subset: bool| {
+            classes.iter().cartesian_product(&subsets).any(|(people, subset)| {
+                let count = people.iter().filter(|person| subset.contains(person)).count();
+                (1..min_size as usize).contains(&count) && !(accepts_whole_subset && count == subset.len())
+            })
+        };
+        let is_in_subset = |index: usize, person| subsets[index].contains(&person);
+        let (table, _) = true_table.clone().generalize_for_subsets(min_size, |_| (), subsets.len(), is_in_subset);
+        assert!(!isolates_people(&list_classes(&table), true), "seed {seed}");
+        let plain_classes = list_classes(&true_table.generalize(min_size, |_| ()).0);
+        if !subsets.is_empty() && !isolates_people(&plain_classes, false) {
+            assert_eq!(list_classes(&table), plain_classes, "seed {seed}");
+            harmless_count += 1;
+        }
+    }
+    assert!(harmless_count > 10, "{harmless_count}");
+}

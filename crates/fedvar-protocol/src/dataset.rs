@@ -139,6 +139,9 @@ pub struct Dataset {
     /// A worker has seen a file change since the registration. Each worker confirms all files before it answers.
     #[serde(default)]
     pub has_changed_file: bool,
+    /// The build that the contig lengths in the files' headers identify, if the assembly has no reference.
+    #[serde(default)]
+    pub declared_build: Option<fedvar_genome::assembly::HumanAssembly>,
     /// The size of the files that this registration read whole.
     #[serde(default)]
     pub scanned_size: u64,
@@ -224,9 +227,9 @@ pub struct PinnedSheet {
     pub digest: Digest,
     /// For each row of the sheet, the number of its person, if the dataset has them.
     pub person_numbers: Vec<Option<u32>>,
-    /// One hash of all samples with their [`Dataset::sex_column`]. It shows whether an edit has kept them.
+    /// Set with [`Dataset::sex_column`].
     #[serde(default)]
-    pub sexes_digest: Option<Digest>,
+    pub sexes: Option<crate::pinned_sexes::PinnedSexes>,
 }
 
 /// The kinds of answer, in order of increasing disclosure.

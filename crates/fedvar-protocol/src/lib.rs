@@ -19,6 +19,7 @@ pub mod method;
 pub mod monitoring;
 pub mod network;
 pub mod person_directory;
+pub mod pinned_sexes;
 pub mod placement;
 pub mod probe;
 pub mod protocol;

@@ -40,6 +40,8 @@ pub use engine::{
 pub use error::{ErrorKind, QueryError};
 pub use findings::{Finding, Findings};
 pub use outages::SiteOutages;
+#[doc(hidden)]
+pub use plan::plan_standalone;
 pub use request::{
     AnnotationRecord, DEFAULT_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_annotation_record, decode_request,
 };

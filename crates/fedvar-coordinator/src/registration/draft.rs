@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use fedvar_coverage::survey::DatasetSurvey;
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_people::withdrawal::{Consent, ConsentSheet, Release};
 use fedvar_protocol::Digest;
@@ -15,7 +16,7 @@ use fedvar_protocol::person_directory::{FormerWithdrawals, PersonDirectory, Pseu
 use super::active::{ActivePeople, ActiveRegistration};
 use super::coverage::{CoverageChecker, CoverageFault};
 use super::exclusivity::SourceHashes;
-use super::former_withdrawals::check_former_withdrawals;
+use super::former_withdrawals::{check_former_withdrawals, check_ownerless_files};
 use super::positions::store_record;
 use super::record::RegistrationRecord;
 use super::sheet::SampleSheet;
@@ -99,6 +100,12 @@ impl DatasetDraft {
         }
     }
 
+    /// `lengths` are those that the headers of the dataset's files declare for its contigs.
+    pub fn set_declared_build<'a>(&mut self, lengths: impl Iterator<Item = (&'a ContigKey, u64)>) {
+        let lacks_reference = self.assembly.reference.is_none();
+        self.dataset.declared_build = lacks_reference.then(|| HumanAssembly::from_lengths(lengths)).flatten();
+    }
+
     pub fn is_withdrawn(&self, person: &NameHash) -> bool {
         self.previous_people.directory.withdrawals.is_withdrawn(&self.consents, &self.record.create_pseudonym(person))
     }
@@ -161,10 +168,11 @@ impl DatasetDraft {
                     && self.consents.get(&pseudonym).is_none_or(|row| row.consent == Consent::Unstated)
             };
             let people = Vec::from_iter(self.sources.people.iter().chain(owners).filter(is_added_without_consent));
-            check_former_withdrawals(&self.former_withdrawals, &self.record, &people, |ids| {
-                describe_first(&self.record, ids)
-            })
-            .map_err(reject_dataset)?;
+            let describe_first = |ids: &_| describe_first(&self.record, ids);
+            let added_files = &release.ownerless_files - &self.previous_people.release.ownerless_files;
+            check_former_withdrawals(&self.former_withdrawals, &self.record, &people, describe_first)
+                .and_then(|()| check_ownerless_files(&self.former_withdrawals, added_files, describe_first))
+                .map_err(reject_dataset)?;
         }
         self.dataset.has_withdrawn_owner |= directory.may_have_withdrawn_owner();
         directory.uncounted_numbers.extend(&self.files.withdrawn);

@@ -292,6 +292,8 @@ fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> Ap
 
 pub fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile], mut survey: DatasetSurvey) -> ApiResult<()> {
     draft.dataset.contigs = combine_contigs(files, draft.assembly.reference.is_some());
+    let contigs = files.iter().flat_map(|file| &file.measurements.survey.contigs);
+    draft.set_declared_build(contigs.filter_map(|contig| Some((&contig.key, contig.survey.get_declared_length()?))));
     survey.ignored_contigs.extend(files.iter().flat_map(|file| &file.measurements.survey.ignored_contigs).cloned());
     let unverified_files = files.iter().filter(|file| !file.measurements.is_verified);
     let unverified_keys: BTreeSet<_> =

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use fedvar_people::withdrawal::ReleaseError;
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::person_directory::{FormerWithdrawals, Pseudonym};
@@ -47,4 +48,15 @@ pub fn check_former_withdrawals(
         }
     }
     Ok(())
+}
+
+/// Fails if a dataset adds sites-only files without `person` after one of `entries`. They have no name to compare.
+pub fn check_ownerless_files(
+    entries: &[FormerWithdrawals],
+    added_files: HashSet<Pseudonym>,
+    describe_first: impl Fn(&HashSet<Pseudonym>) -> Option<String>,
+) -> Result<(), String> {
+    let Some(entry) = entries.last().filter(|_| !added_files.is_empty()) else { return Ok(()) };
+    let message = ReleaseError::OwnerlessFiles(added_files).format_message(describe_first);
+    Err(format!("{message}; somebody withdrew from the removed dataset {}", entry.dataset))
 }

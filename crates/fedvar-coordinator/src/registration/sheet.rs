@@ -11,6 +11,7 @@ use fedvar_protocol::dataset::{Dataset, PinnedSheet, SEXES};
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
 use fedvar_protocol::person_directory::Pseudonym;
+use fedvar_protocol::pinned_sexes::{PinnedSexes, Sex};
 use fedvar_protocol::{Digest, Name};
 
 use super::readers::SiteReaders;
@@ -23,7 +24,8 @@ const MAX_DIGIT_COUNT: usize = 20;
 pub struct SampleSheet {
     object: PinnedObject,
     digest: Digest,
-    sexes_digest: Option<Digest>,
+    /// By row, if the dataset has a `sex_column`.
+    sexes: Option<Vec<Sex>>,
     rows: Vec<(NameHash, ConsentRow)>,
     /// See [`Sheet::skipped_line_numbers`].
     pub skipped_line_numbers: Vec<u64>,
@@ -58,7 +60,7 @@ impl SampleSheet {
                 object: PinnedObject { path: pinned_path, version },
                 digest: blake3::hash(&bytes).into(),
                 rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.to_consent_row())).collect(),
-                sexes_digest: sex_column.as_ref().and_then(|name| sheet.hash_column(name, sheet.rows.len())),
+                sexes: sex_column.as_ref().and_then(|name| sheet.list_sexes(name)),
                 skipped_line_numbers: sheet.skipped_line_numbers,
                 fault: columns.as_ref().err().cloned(),
                 columns: columns.ok(),
@@ -122,13 +124,12 @@ impl SampleSheet {
                 return Err(reject_file("samples_path", &self.object.path, cause));
             }
         }
-        let person_numbers = self.rows.iter().map(|(person, _)| *numbers.get(person)?).collect();
-        Ok(PinnedSheet {
-            object: self.object.clone(),
-            digest: self.digest,
-            person_numbers,
-            sexes_digest: self.sexes_digest,
-        })
+        let person_numbers = Vec::from_iter(self.rows.iter().map(|(person, _)| *numbers.get(person)?));
+        let sexes = self.sexes.as_ref().map(|sexes| {
+            let rows = self.rows.iter().zip(sexes).zip(&person_numbers).filter(|(_, number)| number.is_some());
+            PinnedSexes::new(&self.digest, &Vec::from_iter(rows.map(|((row, &sex), _)| (row.0, sex))))
+        });
+        Ok(PinnedSheet { object: self.object.clone(), digest: self.digest, person_numbers, sexes })
     }
 }
 

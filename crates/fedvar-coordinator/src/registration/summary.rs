@@ -33,6 +33,10 @@ pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, pat
     let assemble_dataset = move || {
         let description = read_description(&summary, &draft.assembly);
         let description = description.map_err(|cause| reject_file("summary_path", &request.path, cause))?;
+        let lengths = description.declared_lengths.iter();
+        draft.set_declared_build(
+            lengths.flat_map(|(key, lengths)| lengths.iter().flatten().map(move |&length| (key, length))),
+        );
         inherit_summary_withdrawals(&mut draft, &summary, &description);
         if description.ungenotyped_people.iter().any(|person| draft.is_withdrawn(person)) {
             let cause = "it holds the records of a withdrawn person's file whose caller does not genotype; run \

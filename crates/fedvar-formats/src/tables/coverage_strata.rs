@@ -21,9 +21,15 @@ const MAX_DISTINCT_TARGETS_COUNT: usize = 32;
 /// Of a summary's contigs, the chromosomes tell who has which files.
 const MAX_CONTIG_COUNT: usize = 25;
 
-/// For each kind of coverage, the people who have it: a class of variants, in some targets or everywhere.
 #[derive(Default)]
-pub struct CoverageStrata(Vec<SampleSet>);
+pub struct CoverageStrata {
+    /// For each kind of coverage, the people who have it: a class of variants, in some targets or everywhere.
+    kinds: Vec<SampleSet>,
+    /// The people with each set of targets.
+    people_by_targets: Vec<SampleSet>,
+    /// See [`Self::with_subsets`].
+    subsets: Vec<SampleSet>,
+}
 
 impl CoverageStrata {
     pub fn from_files(dataset: &Dataset, files: &DatasetFiles) -> Self {
@@ -61,7 +67,14 @@ impl CoverageStrata {
     }
 
     fn new(dataset: &Dataset, people_by_profile: BTreeMap<FileProfile, SampleSet>, target_sets: &TargetSets) -> Self {
-        let target_indexes = group_similar_targets(&people_by_profile, target_sets);
+        let mut people_by_digest = BTreeMap::<_, SampleSet>::new();
+        for (profile, people) in &people_by_profile {
+            profile
+                .targets
+                .into_iter()
+                .for_each(|digest| people_by_digest.entry(digest).or_default().insert_all(people));
+        }
+        let target_indexes = group_similar_targets(&people_by_digest, target_sets);
         let variant_types = dataset.variant_types.as_deref().map(TypeSet::from_declared_types);
         let mut people_by_kind = BTreeMap::<_, SampleSet>::new();
         for (profile, people) in &people_by_profile {
@@ -73,24 +86,35 @@ impl CoverageStrata {
                 }
             }
         }
-        Self(people_by_kind.into_values().collect())
+        let people_by_targets = people_by_digest.into_values().collect();
+        Self { kinds: people_by_kind.into_values().collect(), people_by_targets, subsets: Vec::new() }
+    }
+
+    /// Sets the subsets of the people that divide a stratum only if they would isolate somebody: `covered_sets`, and
+    /// the people of each set of targets that at least `min_cohort_size` share.
+    pub fn with_subsets(mut self, covered_sets: Vec<SampleSet>, min_cohort_size: u32) -> Self {
+        self.subsets = std::mem::take(&mut self.people_by_targets);
+        self.subsets.retain(|people| people.count_samples() >= min_cohort_size.into());
+        self.subsets.extend(covered_sets);
+        self.subsets.retain(|people| !self.kinds.contains(people));
+        self
+    }
+
+    pub fn get_subsets(&self) -> &[SampleSet] {
+        &self.subsets
     }
 
     /// Returns a key that is equal for the people with the same kinds of coverage.
     pub fn find_stratum(&self, person: u32) -> SmallVec<[u16; 8]> {
-        (0..).zip(&self.0).filter(|(_, people)| people.contains(person)).map(|(index, _)| index).collect()
+        (0..).zip(&self.kinds).filter(|(_, people)| people.contains(person)).map(|(index, _)| index).collect()
     }
 }
 
 /// Returns the index of the group of each set of targets. It does not depend on the order of the files.
 fn group_similar_targets(
-    people_by_profile: &BTreeMap<FileProfile, SampleSet>,
+    people_by_digest: &BTreeMap<Digest, SampleSet>,
     target_sets: &TargetSets,
 ) -> HashMap<Digest, usize> {
-    let mut people_by_digest = BTreeMap::<_, SampleSet>::new();
-    for (digest, people) in people_by_profile.iter().filter_map(|(profile, people)| Some((profile.targets?, people))) {
-        people_by_digest.entry(digest).or_default().insert_all(people);
-    }
     let mut digests = Vec::from_iter(people_by_digest.keys().copied());
     digests.sort_by_cached_key(|digest| Reverse(people_by_digest[digest].count_samples()));
     let (no_targets, mut groups) = (Targets::new(), Vec::<&Targets>::new());

@@ -3,8 +3,9 @@
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap};
 
-use fedvar_genome::{Digest, Name};
+use fedvar_genome::Name;
 use fedvar_people::withdrawal::{Consent, ConsentRow};
+use fedvar_protocol::pinned_sexes::{Sex, parse_sex};
 
 use super::misplaced_withdrawals::{
     ColumnValues, has_swallowed_withdrawal, is_title_row, is_true, is_true_word, list_withdrawn_prefixes,
@@ -125,14 +126,10 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
 }
 
 impl Sheet {
-    /// Returns a hash of the samples and the column `name` of the first `row_count` rows, if the sheet has those.
-    pub fn hash_column(&self, name: &str, row_count: usize) -> Option<Digest> {
-        let (index, mut hasher) = (self.find_column(name)?, blake3::Hasher::new());
-        for row in self.rows.get(..row_count)? {
-            let cells = [&row.sample, "\n", row.get_value(index).unwrap_or_default(), "\n"];
-            cells.iter().for_each(|text| _ = hasher.update(text.as_bytes()));
-        }
-        Some(hasher.finalize().into())
+    /// Returns the sex of each row, if the sheet has the column `name`.
+    pub fn list_sexes(&self, name: &str) -> Option<Vec<Sex>> {
+        let index = self.find_column(name)?;
+        Some(self.rows.iter().map(|row| parse_sex(row.get_value(index))).collect())
     }
 
     /// As [`parse_sheet`], but a faulty row only sets [`Self::fault`], so that the withdrawals can still be applied.

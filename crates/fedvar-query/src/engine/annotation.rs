@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use fedvar_api::annotation::{AnnotationBatch, AnnotationCheck, AnnotationOptions, MAX_BATCH_LENGTH};
 use fedvar_genome::assembly::find_other_assembly;
+use fedvar_genome::assembly_names::{find_conflict, parse_assembly_name};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, Principal};
@@ -70,10 +71,16 @@ impl QueryEngine {
     ) -> Result<(), QueryError> {
         let scope = self.0.scopes.resolve_scope(&options.to_query(), principal, catalog, Purpose::Annotation)?;
         let assembly = &scope.assembly;
+        let stated_assembly = check.stated_assembly.as_deref().and_then(parse_assembly_name);
+        if let Some(conflict) = stated_assembly.and_then(|stated| find_conflict(stated, scope.get_build_name())) {
+            let message = format!("the file's header contradicts assembly {}: {conflict}", assembly.id);
+            return Err(QueryError::unanswerable("assembly_mismatch", message));
+        }
         // The client names hg19's mitochondrial sequence by its accession, so that only its variants are refused.
         let lengths = check.contig_lengths.iter().map(|(name, &length)| (ContigKey::new(name), length));
         for (key, length) in lengths.filter(|(key, _)| !key.is_mitochondrial()) {
-            let expected_length = assembly.get_expected_length(&key);
+            let expected_length =
+                assembly.get_expected_length(&key).or_else(|| scope.unnamed_build?.get_contig_length(&key));
             if let Some(other_name) = expected_length.and_then(|expected| find_other_assembly(&key, length, expected)) {
                 let message =
                     format!("contig {key} has {length} bases, as in {other_name}, and not in {}", assembly.id);

@@ -255,21 +255,22 @@ impl<'a> Merger<'a> {
 
     /// Returns the indexes of the column and the value for each value of `people` that no dataset with tasks has.
     ///
-    /// If they have none of a column's values, the query is still answered if it selects only some datasets, or has a
-    /// hit or a carrier with unknown values, which can be hidden ones.
+    /// If they have none of a column's values, the query is still answered if an unselected dataset has that column, or
+    /// if it has a hit or a carrier with unknown values, which can be hidden ones.
     pub fn list_unknown_values(&self) -> Vec<(usize, usize)> {
         let shows_carrier =
             |evidence: &Evidence| evidence.counts.has_hit() || evidence.reasons.contains(Reason::UnknownValues);
-        let accepts_lone_value = || {
-            self.plan.echo.datasets.is_some()
-                || self.plan.echo.sites.is_some()
+        let accepts_lone_value = |column_index: usize| {
+            self.plan.purpose == crate::plan::Purpose::Subquery
+                || self.plan.scope.unselected_columns.contains(self.plan.people.conditions[column_index].0.as_str())
                 || self.datasets.iter().any(|merge| shows_carrier(&merge.totals.evidence))
         };
         let columns = self.plan.people.list_unchecked_values().into_iter().enumerate();
         let unknown_values = columns.filter_map(|(column_index, values)| {
             let mut indexes: Vec<_> = (0..values.len()).map(|index| (column_index, index)).collect();
             indexes.retain(|&indexes| self.is_unknown_value(indexes, |_| true));
-            (indexes.len() < values.len() || !indexes.is_empty() && !accepts_lone_value()).then_some(indexes)
+            (indexes.len() < values.len() || !indexes.is_empty() && !accepts_lone_value(column_index))
+                .then_some(indexes)
         });
         unknown_values.flatten().collect()
     }

@@ -16,6 +16,7 @@ mod people;
 mod people_values;
 mod scope;
 mod split;
+mod standalone;
 mod target;
 mod task;
 
@@ -47,6 +48,7 @@ use self::outline::UnplannedDatasets;
 use self::scope::check_columns;
 pub(crate) use self::scope::{Scope, ScopeCache, UnconsultedDatasets};
 pub(crate) use self::split::{PlannedTask, Work};
+pub use self::standalone::plan_standalone;
 use self::target::TargetResolver;
 pub(crate) use self::target::{Locus, Target, TargetForm, format_variant, matches_stored_entry};
 pub(crate) use self::task::TaskBuilder;
@@ -165,7 +167,6 @@ impl Planner<'_> {
             long_range_lock: self.long_range_lock,
             purpose: self.purpose,
             requested_assembly: &request.assembly,
-            unnamed_build: target::find_unnamed_build(&scope.assembly),
             read_base_count: Default::default(),
         };
         let target = Arc::new(resolver.resolve_target(&mut echo).await?);
@@ -281,8 +282,10 @@ impl Planner<'_> {
         let is_small =
             plan.class == WorkClass::Interactive && plan.estimate_min_duration_s(self.decode_thread_count) < 1.0;
         let entry_count = plan.echo.variants.as_ref().or(plan.echo.regions.as_ref()).map_or(0, Vec::len);
-        let default_timeout =
-            if is_small { SMALL_PLAN_TIMEOUT + LIST_ENTRY_TIMEOUT * entry_count as u32 } else { LARGE_PLAN_TIMEOUT };
+        let default_timeout = match is_small {
+            true => SMALL_PLAN_TIMEOUT + LIST_ENTRY_TIMEOUT * entry_count as u32 + self.compute_sheet_timeout(plan),
+            false => LARGE_PLAN_TIMEOUT,
+        };
         plan.timeout = plan.echo.timeout_s.map_or(default_timeout, Duration::from_secs_f64);
         // A large annotation reads as a scan does: after other queries, and past their caches.
         if plan.is_annotation && plan.class != WorkClass::Interactive {

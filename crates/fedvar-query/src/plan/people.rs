@@ -1,5 +1,7 @@
 //! Checks the conditions of `people` against the declarations of their columns.
 
+use std::time::Duration;
+
 use fedvar_api::people::PeopleOperators;
 use fedvar_api::query::QueryRequest;
 use fedvar_people::column::{is_ontology_id, parse_number};
@@ -7,9 +9,12 @@ use fedvar_people::{ColumnType, Condition};
 use fedvar_protocol::task::PeopleQuery;
 use itertools::Itertools;
 
-use super::Planner;
 use super::scope::Scope;
+use super::{LARGE_PLAN_TIMEOUT, Plan, Planner};
 use crate::QueryError;
+
+/// Half of what one thread reaches on a sheet with 13 ICD codes for each person.
+const GENERALIZED_PEOPLE_PER_SECOND: u64 = 10_000;
 
 impl Planner<'_> {
     pub(super) async fn build_people_query(
@@ -33,6 +38,19 @@ impl Planner<'_> {
             declarations: (self.catalog)
                 .select_columns(|name| iter_datasets().any(|dataset| dataset.queryable_columns.contains(name))),
         })
+    }
+
+    /// Returns the whole seconds in which the workers can generalize the sheets of `plan`, as its first query makes them.
+    pub(super) fn compute_sheet_timeout(&self, plan: &Plan) -> Duration {
+        if plan.people.is_everybody() {
+            return Duration::ZERO;
+        }
+        let datasets = plan.scope.datasets.iter().filter(|dataset| !dataset.queryable_columns.is_empty());
+        let person_counts = datasets.map(|dataset| u64::from(dataset.sample_count));
+        let thread_count = u64::from(self.decode_thread_count.unwrap_or(1).max(1));
+        // One thread generalizes a whole sheet.
+        let person_count = (person_counts.clone().sum::<u64>() / thread_count).max(person_counts.max().unwrap_or(0));
+        Duration::from_secs(person_count / GENERALIZED_PEOPLE_PER_SECOND).min(LARGE_PLAN_TIMEOUT)
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use fedvar_api::query::{QueryRequest, UnconsultedReason};
-use fedvar_genome::assembly::resolve_assembly_name;
+use fedvar_genome::assembly::{HumanAssembly, resolve_assembly_name};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, Catalog, Principal, Site};
@@ -15,6 +15,7 @@ use parking_lot::RwLock;
 
 use super::Purpose;
 use super::compiled::CompiledContig;
+use super::target::find_unnamed_build;
 use crate::QueryError;
 
 /// Bounds the memory of the scopes of one catalog version.
@@ -70,6 +71,7 @@ pub(super) fn check_columns<'a>(
 pub(crate) struct ScopeContig {
     /// The spelling in one of the datasets.
     pub name: Name,
+    /// Some dataset that has the columns of `people` has a record on it.
     pub has_records: bool,
     compiled: OnceLock<CompiledContig>,
 }
@@ -88,6 +90,10 @@ pub(crate) struct Scope {
     pub lifted_assemblies: Vec<Arc<Assembly>>,
     /// The scope of a variant target, if that includes datasets of other assemblies.
     pub lifted_scope: Option<Arc<Scope>>,
+    /// The human build of an assembly whose ID names none.
+    pub unnamed_build: Option<HumanAssembly>,
+    /// The queryable columns of the datasets that are open to the user, and that the request does not select.
+    pub unselected_columns: BTreeSet<Name>,
     contigs: HashMap<ContigKey, ScopeContig>,
 }
 
@@ -120,6 +126,11 @@ impl ScopeCache {
 }
 
 impl Scope {
+    /// Returns the name with which a stated assembly is compared.
+    pub fn get_build_name(&self) -> &str {
+        self.unnamed_build.map_or(&self.assembly.id, |build| build.name())
+    }
+
     pub fn find_contig(&self, key: &ContigKey) -> Option<&ScopeContig> {
         self.contigs.get(key)
     }
@@ -131,7 +142,8 @@ impl Scope {
         self.find_contig(key).map_or(&EMPTY_CONTIG, |contig| contig.compiled.get_or_init(compile))
     }
 
-    fn push_dataset(&mut self, dataset: &Arc<Dataset>, catalog: &Catalog) {
+    /// A dataset that is only in the frequencies has no `is_consulted`.
+    fn push_dataset(&mut self, dataset: &Arc<Dataset>, catalog: &Catalog, is_consulted: bool) {
         Arc::make_mut(&mut self.datasets).push(dataset.clone());
         if !self.lifted_assemblies.iter().chain([&self.assembly]).any(|assembly| assembly.id == dataset.assembly) {
             self.lifted_assemblies.extend(catalog.assemblies.get(&dataset.assembly).cloned());
@@ -139,7 +151,8 @@ impl Scope {
         for (key, contig) in &dataset.contigs {
             let create_contig =
                 || ScopeContig { name: contig.name.as_str().into(), has_records: false, compiled: OnceLock::new() };
-            self.contigs.entry(key.clone()).or_insert_with(create_contig).has_records |= !contig.is_targets_only;
+            self.contigs.entry(key.clone()).or_insert_with(create_contig).has_records |=
+                is_consulted && !contig.is_targets_only;
         }
     }
 }
@@ -207,11 +220,16 @@ impl ScopeKey {
             unconsulted_datasets: UnconsultedDatasets::default(),
             lifted_assemblies: Vec::new(),
             lifted_scope: None,
+            unnamed_build: find_unnamed_build(&catalog.assemblies[&self.assembly], catalog),
+            unselected_columns: BTreeSet::new(),
             contigs: HashMap::new(),
         };
         for dataset in catalog.datasets.values() {
+            if !self.required_columns.is_empty() && !self.is_selected(dataset) && self.has_access(dataset) {
+                scope.unselected_columns.extend(dataset.queryable_columns.iter().cloned());
+            }
             match self.check_assembly(dataset, catalog, is_lifted).and_then(|()| self.check_dataset(dataset)) {
-                Ok(()) => scope.push_dataset(dataset, catalog),
+                Ok(()) => scope.push_dataset(dataset, catalog, check_columns(dataset, &self.required_columns).is_ok()),
                 Err(exclusion) => scope.unconsulted_datasets.push_dataset(dataset, exclusion),
             }
         }
@@ -241,10 +259,14 @@ impl ScopeKey {
         Err((UnconsultedReason::OtherAssembly, detail))
     }
 
-    fn check_dataset(&self, dataset: &Dataset) -> Result<(), Exclusion> {
+    fn is_selected(&self, dataset: &Dataset) -> bool {
         let is_selected = |ids: &Option<BTreeSet<Name>>, id| ids.as_ref().is_none_or(|ids| ids.contains::<Name>(id));
         let is_site_selected = is_selected(&self.sites, &dataset.site) && !self.excluded_sites.contains(&dataset.site);
-        if !is_site_selected || !is_selected(&self.datasets, &dataset.id) {
+        is_site_selected && is_selected(&self.datasets, &dataset.id)
+    }
+
+    fn check_dataset(&self, dataset: &Dataset) -> Result<(), Exclusion> {
+        if !self.is_selected(dataset) {
             return Err((UnconsultedReason::NotSelected, None));
         }
         if !self.has_access(dataset) {

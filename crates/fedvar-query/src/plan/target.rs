@@ -166,8 +166,6 @@ pub(crate) struct TargetResolver<'a> {
     pub purpose: Purpose,
     /// The request's own name of the assembly, which can be an alias.
     pub requested_assembly: &'a str,
-    /// See [`find_unnamed_build`].
-    pub unnamed_build: Option<HumanAssembly>,
     /// The reference bases that normalization has read for the current entry.
     pub read_base_count: AtomicUsize,
 }

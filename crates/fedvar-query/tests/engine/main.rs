@@ -14,5 +14,6 @@ mod properties;
 mod refusals;
 mod restrictions;
 mod row_results;
+mod sheets;
 mod site_health;
 mod spilled_rows;

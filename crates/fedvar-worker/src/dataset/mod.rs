@@ -1,6 +1,7 @@
 //! A dataset's definition, arranged for finding files.
 
 pub(crate) mod compiled;
+pub(crate) mod covered_people;
 pub(crate) mod footprint;
 pub(crate) mod handover;
 mod interval_tree;

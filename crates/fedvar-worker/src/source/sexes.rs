@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fedvar_evaluate::SampleSet;
 use fedvar_formats::tables::{MAX_TEXT_SIZE, Sheet};
-use fedvar_protocol::dataset::SEXES;
+use fedvar_protocol::inspection::hash_person_name;
 use fedvar_protocol::task::{DataFailure, TaskError, WorkClass};
 
 use crate::cache::CacheKey;
@@ -15,7 +15,7 @@ use crate::source::versions::{DatasetAccess, ObjectKind};
 /// Returns the males and the females, unless the dataset has no `sex_column`. These are true values, so they may only
 /// give a ploidy, and never select people.
 ///
-/// It fails if an edit has changed the sexes or the order of the rows before this worker has read them, because
+/// It fails if an edit has changed a person's sex or deleted their row before this worker has read them, because
 /// counts without the sexes would differ.
 pub(crate) async fn get_sexes(access: &DatasetAccess) -> Result<Option<[SampleSet; 2]>, TaskError> {
     if access.dataset.definition.sex_column.is_none() {
@@ -37,25 +37,26 @@ async fn read_sexes(access: &DatasetAccess) -> Result<[SampleSet; 2], TaskError>
     let dataset = access.dataset.clone();
     let Some(pin) = &access.dataset.files.sheet else { return Ok(Default::default()) };
     let (content, is_edited) = match read_sheet(access).await {
-        Err(TaskError::InvalidData(DataFailure::FileChanged { .. })) if pin.sexes_digest.is_some() => {
+        Err(TaskError::InvalidData(DataFailure::FileChanged { .. })) if pin.sexes.is_some() => {
             (read_edited_sheet(access).await.map_err(|error| error.into_task_error(&pin.object.path))?, true)
         }
         outcome => (outcome?, false),
     };
-    let select_people = move || {
-        let (column, pin) = dataset.definition.sex_column.as_ref().zip(dataset.files.sheet.as_ref())?;
-        let sheet = Sheet::parse_despite_faults(&content).ok()?;
-        if is_edited && sheet.hash_column(column, pin.person_numbers.len()) != pin.sexes_digest {
-            return None;
-        }
-        let index = sheet.find_column(column)?;
-        Some(SEXES.map(|sex| {
-            let rows = sheet.rows.iter().zip(&pin.person_numbers);
-            let rows =
-                rows.filter(|(row, _)| row.get_value(index).is_some_and(|value| value.eq_ignore_ascii_case(sex)));
-            rows.filter_map(|(_, number)| *number).collect()
-        }))
-    };
+    let select_people =
+        move || {
+            let (column, pin) = dataset.definition.sex_column.as_ref().zip(dataset.files.sheet.as_ref())?;
+            let sheet = Sheet::parse_despite_faults(&content).ok()?;
+            let sexes = sheet.list_sexes(column)?;
+            let people: Vec<_> = if is_edited {
+                let rows = sheet.rows.iter().map(|row| hash_person_name(&row.sample)).zip(sexes);
+                pin.person_numbers.iter().flatten().zip(pin.sexes.as_ref()?.find_sexes(&pin.digest, rows)?).collect()
+            } else {
+                pin.person_numbers.iter().zip(sexes).filter_map(|(number, sex)| Some((number.as_ref()?, sex))).collect()
+            };
+            Some([0, 1].map(|index| {
+                people.iter().filter(|(_, sex)| *sex == Some(index)).map(|&(&number, _)| number).collect()
+            }))
+        };
     let sexes = access
         .with_class(WorkClass::Batch)
         .site

@@ -6,12 +6,14 @@ use std::time::Instant;
 
 use fedvar_evaluate::SampleSet;
 use fedvar_formats::tables::{CoverageStrata, QueryableColumns, parse_sheet};
+use fedvar_genome::contig::ContigKey;
 use fedvar_people::{ColumnTypes, PeopleTable};
 use fedvar_protocol::catalog::ColumnDeclarations;
 use fedvar_protocol::task::{PeopleQuery, TaskError, WorkClass};
 use fedvar_protocol::{Name, codec};
 
 use crate::cache::CacheKey;
+use crate::dataset::covered_people::list_covered_sets;
 use crate::error::FileError;
 use crate::source::versions::{DatasetAccess, ObjectKind, detect_changed_content};
 
@@ -164,6 +166,12 @@ async fn read_table(access: &DatasetAccess, view: SheetView) -> Result<PeopleTab
                 Some(summary) => CoverageStrata::from_summary(definition, summary),
                 None => CoverageStrata::from_files(definition, &dataset.files),
             };
+            let covered_sets = list_covered_sets(definition, &dataset.files, summary.as_deref());
+            let coverage = coverage.with_subsets(covered_sets, view.min_cohort_size);
+            let has_contig = |name| definition.contigs.contains_key(&ContigKey::new(name));
+            if definition.sex_column.is_none() && ["X", "Y"].into_iter().any(has_contig) {
+                columns = columns.with_undeclared_sexes(&sheet);
+            }
             columns = columns.with_sexes(&sheet, definition.sex_column.as_deref()).with_coverage(coverage);
         }
         Ok(columns.generalize(person_numbers, counted_people, view.min_cohort_size).0)

@@ -6,7 +6,8 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::target::PastedTarget;
-use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::catalog::{Assembly, Catalog};
+use itertools::Itertools;
 
 use super::TargetResolver;
 use crate::QueryError;
@@ -18,21 +19,32 @@ pub(super) enum MitochondrialConvention {
     Cambridge,
 }
 
-/// Returns the human build of a reference whose ID names none, which only a release up to 0.4 has registered.
-pub(crate) fn find_unnamed_build(assembly: &Assembly) -> Option<HumanAssembly> {
-    let build = HumanAssembly::from_x_length(assembly.get_reference_length(&ContigKey::new("X"))?);
-    build.filter(|_| HumanAssembly::from_name(&assembly.id).is_none())
+/// Returns the human build of an assembly whose ID names none: that of its reference, which only a release up to 0.4
+/// has registered so, or without one, that which its datasets declare.
+pub(crate) fn find_unnamed_build(assembly: &Assembly, catalog: &Catalog) -> Option<HumanAssembly> {
+    if HumanAssembly::from_name(&assembly.id).is_some() {
+        return None;
+    }
+    match &assembly.reference {
+        Some(reference) => {
+            HumanAssembly::from_lengths(reference.contigs.iter().map(|(key, contig)| (key, contig.base_count)))
+        }
+        None => {
+            let datasets = catalog.datasets.values().filter(|dataset| dataset.assembly == assembly.id);
+            datasets.filter_map(|dataset| dataset.declared_build).all_equal_value().ok()
+        }
+    }
 }
 
 impl TargetResolver<'_> {
     /// Returns the name with which a stated assembly is compared.
     pub(super) fn get_build_name(&self) -> &str {
-        self.unnamed_build.map_or(&self.scope.assembly.id, |build| build.name())
+        self.scope.get_build_name()
     }
 
     /// Refuses a pseudoautosomal `interval` if the datasets have the records of X and Y apart there.
     pub(super) fn check_unnamed_build(&self, key: &ContigKey, interval: Interval) -> Result<(), QueryError> {
-        let Some(build) = self.unnamed_build else { return Ok(()) };
+        let Some(build) = self.scope.unnamed_build else { return Ok(()) };
         let has_interval = |region: &PseudoautosomalRegion| match key.as_str() {
             "X" => region.on_x.overlaps(interval),
             "Y" => region.on_y.overlaps(interval),
@@ -43,7 +55,7 @@ impl TargetResolver<'_> {
         }
         let message = format!(
             "the target is in a pseudoautosomal region, which only the assembly {} searches on both X and Y; an admin \
-             must register the reference and the datasets of {} under that ID",
+             must register the assembly and the datasets of {} under that ID",
             build.name(),
             self.scope.assembly.id
         );
