@@ -21,7 +21,7 @@ const MAX_RUN_COUNT: u64 = 32;
 const LARGE_RUN_SIZE: u64 = 16 << 20;
 const MAX_LARGE_RUN_COUNT: u64 = 4096;
 /// The runs of every dataset's summary have this many bases, so a site's datasets share their readers at a position.
-const RANGE_SHIFT: u32 = 22;
+pub const RANGE_SHIFT: u32 = 22;
 /// The readers with the highest ranks hold the resident data of a run.
 pub const COPY_COUNT: usize = 2;
 

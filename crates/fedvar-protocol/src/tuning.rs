@@ -107,6 +107,9 @@ pub struct WorkerTuning {
     pub caches_common_sums: bool,
     /// Counts regions from RegionCounts pages. Off gives the cost of summaries without them (journal/region-counts.md).
     pub reads_region_counts: bool,
+    /// Reads the neighbors of a sparse contig's page with it. Off, an empty cache fills about ten times more slowly
+    /// (journal/read-ahead.md).
+    pub reads_ahead: bool,
     /// A variant with fewer carriers is never common. Only tests lower it, because a rare variant can identify a patient.
     pub min_common_carrier_count: u16,
     /// Off, a small region is read like a medium one. Tests turn it off, so that small files get cached shards.
@@ -146,6 +149,7 @@ impl Default for WorkerTuning {
             caches_shard_rows: true,
             caches_common_sums: true,
             reads_region_counts: true,
+            reads_ahead: true,
             min_common_carrier_count: 20,
             reads_small_regions_directly: true,
             shares_scans: true,

@@ -113,8 +113,7 @@ impl SummaryContig {
                 allele_count += u64::from(copy_count);
             }
             let plan = RegionCountsPlan::new(&self.contig, region, pass_only).unwrap();
-            let pages = plan.iter_locations().map(|page| (page, read_range(&*self.object, page.range.clone())));
-            let pages = pages.inspect(|(page, content)| page.verify(content).unwrap()).collect_vec();
+            let pages = plan.iter_pages().map(|page| (&page.location, self.read_page(page))).collect_vec();
             let totals = plan.count_region(|page| &pages.iter().find(|entry| entry.0 == page).unwrap().1).unwrap();
             let carrier_count: u32 = totals.carrier_counts.iter().sum();
             assert_eq!((carrier_count as usize, totals.allele_count), (carriers.len(), allele_count), "{region:?}");

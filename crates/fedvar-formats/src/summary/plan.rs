@@ -103,7 +103,8 @@ impl PagePlan {
             if let (&Operation::Count(selection), true) = (operation, precision.counts_people)
                 && let Some(counts) = planner.plan_region_counts(selection)
             {
-                plan.reads.extend(counts.iter_locations().map(|location| PageRead::new(0, location.clone())));
+                let section = Section::select_region_counts(evaluator.options.pass_only);
+                plan.reads.extend(counts.iter_pages().map(|page| PageRead::from_page(source_index, section, page)));
                 plan.region_counts = Some(counts);
                 break;
             }
@@ -282,11 +283,7 @@ impl SourcePlanner<'_> {
             plan.pages.extend(self.source.contig.index.list_pages(section, selection.interval));
         }
         plan.pages.dedup();
-        for page in &plan.pages {
-            let mut read = PageRead::new(self.source_index, page.location.clone());
-            read.counts_interval = (section == Section::Counts).then_some(page.interval);
-            reads.push(read);
-        }
+        reads.extend(plan.pages.iter().map(|page| PageRead::from_page(self.source_index, section, page)));
         for totals in &plan.totals {
             match totals {
                 InnerTotals::Known(_) => {}

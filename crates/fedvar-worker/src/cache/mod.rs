@@ -160,6 +160,11 @@ impl Cache {
         entry?.value.downcast().ok()
     }
 
+    /// It does not count as a use of the entry.
+    pub fn contains_entry(&self, dataset: &LoadedDataset, key: CacheKey) -> bool {
+        self.list_partitions().iter().any(|partition| partition.contains_key(&(dataset.load_id, key)))
+    }
+
     fn promote_entry(&self, dataset: &LoadedDataset, key: CacheKey) -> Option<Entry> {
         let entry = self.recent.peek(&(dataset.load_id, key))?;
         self.insert_entry(&self.main, dataset, key, entry.clone());
@@ -193,14 +198,19 @@ impl Cache {
     pub fn insert_page(&self, dataset: &LoadedDataset, key: CacheKey, class: WorkClass, page: Bytes, read_size: u64) {
         // The allocator rounds each size up to one of four classes for each power of two.
         let size = (ENTRY_OVERHEAD_SIZE + page.len() + page.len() / 8) as u64;
-        // Pages that were used once leave capacity for prefetching.
-        let is_kept = read_size <= MAX_KEPT_READ_SIZE && self.main.weight() < self.main.capacity() / 3 * 2;
+        let is_kept = read_size <= MAX_KEPT_READ_SIZE && self.has_capacity_for_pages(class);
         let partition = match class {
             WorkClass::Scan => &self.scan,
             WorkClass::Interactive if !is_kept && size < self.recent.capacity() / 2 => &self.recent,
             _ => &self.main,
         };
         self.insert_entry(partition, dataset, key, Entry { value: Arc::new(page), size });
+    }
+
+    /// Returns whether pages that may never be used again evict nothing, and leave capacity for prefetching.
+    pub fn has_capacity_for_pages(&self, class: WorkClass) -> bool {
+        let partition = if class == WorkClass::Scan { &self.scan } else { &self.main };
+        partition.weight() < partition.capacity() / 3 * 2
     }
 
     fn insert_entry(&self, partition: &Partition, dataset: &LoadedDataset, key: CacheKey, entry: Entry) {

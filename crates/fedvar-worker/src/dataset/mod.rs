@@ -10,7 +10,7 @@ pub(crate) mod people;
 pub(crate) mod store;
 
 use std::any::Any;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use fedvar_evaluate::SampleSet;
@@ -103,6 +103,8 @@ pub(crate) struct LoadedDataset {
     pub sexes: OnceLock<[SampleSet; 2]>,
     pub resident: Arc<ResidentData>,
     pub recent_misses: RecentMisses,
+    /// The loads of its summary's pages that have needed the site.
+    pub page_miss_count: AtomicU64,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
     pub interpolation_credit: AtomicI32,
     pub files: DatasetFiles,
@@ -184,6 +186,7 @@ impl LoadedDataset {
                 files.files.len().max(1),
                 if files.summary.is_some() { ObjectKind::Summary } else { ObjectKind::Data },
             ),
+            page_miss_count: AtomicU64::new(0),
             interpolation_credit: AtomicI32::new(0),
             sexes: OnceLock::new(),
             resident: Arc::default(),

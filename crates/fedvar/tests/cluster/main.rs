@@ -40,6 +40,7 @@ mod public_files;
 mod queries;
 mod query_guards;
 mod random_datasets;
+mod read_ahead;
 mod recovery;
 mod reference;
 mod registration;

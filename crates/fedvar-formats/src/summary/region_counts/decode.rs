@@ -36,8 +36,8 @@ impl RegionCountsPlan {
         Some(Self { region, first_page, last_page, inner_totals, stratum_count: contig.strata.person_counts().len() })
     }
 
-    pub fn iter_locations(&self) -> impl Iterator<Item = &PageLocation> {
-        self.first_page.iter().chain([&self.last_page]).map(|page| &page.location)
+    pub fn iter_pages(&self) -> impl Iterator<Item = &Page> {
+        self.first_page.iter().chain([&self.last_page])
     }
 
     /// Returns `None` if a page is malformed.

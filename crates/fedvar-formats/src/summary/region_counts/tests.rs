@@ -123,8 +123,8 @@ fn malformed_pages_do_not_panic() {
             let start = random.random_range(0..BASE_COUNT);
             let Some(plan) = RegionCountsPlan::new(&contig, Interval::new(start, start + 40), false) else { continue };
             let mut bytes = bytes.to_vec();
-            for page in plan.iter_locations() {
-                let offset = random.random_range(page.range.clone()) as usize;
+            for page in plan.iter_pages() {
+                let offset = random.random_range(page.location.range.clone()) as usize;
                 bytes[offset..offset + random.random_range(1..10)].fill(random.random());
             }
             let totals = plan.count_region(|page| &bytes[page.range.start as usize..page.range.end as usize]);

@@ -5,6 +5,7 @@ mod key_counts;
 mod keys;
 mod masked;
 pub(crate) mod pages;
+mod read_ahead;
 
 use std::sync::Arc;
 

@@ -15,6 +15,7 @@ use fedvar_protocol::task::TaskError;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::read_ahead::add_neighbors;
 use crate::cache::CacheKey;
 use crate::error::{FileError, retry_corruption};
 use crate::resident::PackedBlock;
@@ -85,18 +86,26 @@ pub(super) async fn load_pages(
         }
         let _permit = if has_permit { None } else { Some(context.reserve_job(size).await) };
         let read_size = missing_indexes.iter().map(|&index| reads[index].range.end - reads[index].range.start).sum();
-        let requests = reader.group_reads(missing_indexes).into_iter().map(|indexes| reader.read_pages(indexes));
+        let extended_reads = if is_cached { add_neighbors(context, reads, &missing_indexes) } else { None };
+        let reader = &PageReader { reads: extended_reads.as_deref().unwrap_or(reads), ..*reader };
+        let indexes = extended_reads.as_ref().map_or(missing_indexes, |reads| (0..reads.len()).collect());
+        let requests = reader.group_reads(indexes).into_iter().map(|indexes| reader.read_pages(indexes));
         let responses = match requests.len() {
             // It allocates less, but polls every request whenever one wakes.
             ..=2 => try_join_all(requests).await?,
             _ => stream::iter(requests).buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_collect().await?,
         };
         for (index, page) in responses.into_iter().flatten() {
+            let read = &reader.reads[index];
             if is_cached {
-                let (key, class) = (create_cache_key(&reads[index]), context.access.site.context.class);
+                let (key, class) = (create_cache_key(read), context.access.site.context.class);
                 cache.insert_page(dataset, key, class, page.clone(), read_size);
             }
-            (pages[index], is_read[reads[index].source_index]) = (LoadedPage::Plain(page), true);
+            let own_index =
+                if extended_reads.is_some() { reads.iter().position(|own| own == read) } else { Some(index) };
+            if let Some(index) = own_index {
+                (pages[index], is_read[read.source_index]) = (LoadedPage::Plain(page), true);
+            }
         }
     }
     let unread_sources = (0..is_read.len()).filter(|&source_index| needs_confirmation || !is_read[source_index]);
@@ -179,11 +188,13 @@ impl PageReader<'_> {
             let extract_page = |&index: &usize| {
                 let read = &self.reads[index];
                 let page = &bytes[(read.range.start - start) as usize..(read.range.end - start) as usize];
-                read.verify(page)?;
-                // A copy holds neither the other pages nor the read's memory permit.
-                Ok((index, Bytes::copy_from_slice(page)))
+                match read.verify(page) {
+                    // A copy holds neither the other pages nor the read's memory permit.
+                    Ok(()) => Some(Ok((index, Bytes::copy_from_slice(page)))),
+                    Err(error) => (!read.is_optional).then(|| Err(error.into())),
+                }
             };
-            indexes.iter().map(extract_page).collect::<Result<Vec<_>, FileError>>()
+            indexes.iter().filter_map(extract_page).collect::<Result<Vec<_>, FileError>>()
         };
         let start_time = Instant::now();
         let outcome = retry_corruption(attempt).await;
