@@ -134,12 +134,6 @@ impl GrantTable {
         grants.filter(|(worker, _)| is_suspended(*worker)).map(|(_, grant)| grant.held_count).sum()
     }
 
-    /// Returns the part of the cap of `site` that is not in quarantine.
-    pub fn count_available_permits(&self, site: &str) -> u32 {
-        let cap = self.list_site_pools(site).map(|(_, pool)| pool.cap).max().unwrap_or(0);
-        cap.saturating_sub(self.count_quarantined_permits(site))
-    }
-
     /// Returns the workers that hold usable permits for `site`.
     pub fn list_readers(&self, site: &str) -> Vec<Reader> {
         self.list_members(site, |_, grant| grant.permit_count > 0)

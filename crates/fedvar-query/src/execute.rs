@@ -37,6 +37,8 @@ const ROWS_PER_STEP: usize = 40_000;
 const VALUE_PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least time between two searches for rows that start before their region, while a site is open.
 const EARLY_ROW_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+/// The step by which a default timeout grows while the service's own load delays a site.
+const TIMEOUT_EXTENSION_STEP: Duration = Duration::from_secs(1);
 const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
 /// Stores result chunks, and the audit record that precedes them.
@@ -312,13 +314,14 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         round: Option<&'a Round>,
     ) -> Self {
         let plan = &*progress.plan;
-        let (dispatcher, mut merger) = (Dispatcher::new(plan, directory, context), Merger::new(plan));
+        let (mut dispatcher, mut merger) = (Dispatcher::new(plan, directory, context), Merger::new(plan));
+        dispatcher.deadline += permit.get_timeout_extension();
         let pass = round.map(|round| round.restore_sites(plan, &mut merger));
         let skipped_sites = pass.as_ref().map(|pass| pass.list_skipped_sites(&merger));
         let mut execution = Self {
             plan,
             progress,
-            deadline: context.deadline,
+            deadline: dispatcher.deadline,
             second_pass_deadline: None,
             dispatcher,
             merger,
@@ -393,6 +396,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             self.sink.record_reads().await?;
         }
         (0..self.plan.datasets.len()).for_each(|dataset_index| self.fill_window(dataset_index));
+        permit.release_reserved_tasks();
         let mut events = Vec::new();
         let max_merge_reserve = self.deadline.saturating_duration_since(Instant::now()) / 4;
         let late_time = Instant::now() + LATENESS_THRESHOLD.saturating_sub(self.plan.probe_duration);
@@ -401,6 +405,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             let now = Instant::now();
             if !self.merger.is_finished()
                 && now + self.row_buffer.estimate_merge_duration().min(max_merge_reserve) >= self.deadline
+                && !self.extend_timeout(permit)
             {
                 self.fail_unfinished_sites();
             }
@@ -565,6 +570,20 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
             self.progress.update_site(&self.merger, site_index);
         }
+    }
+
+    /// Returns false unless the service's own load delays an unfinished site, and the timeout can still grow.
+    fn extend_timeout(&mut self, permit: &AdmissionPermit) -> bool {
+        let is_delayed =
+            |index| self.merger.count_missing_tasks(index) > 0 && self.dispatcher.is_delayed_by_load(index);
+        let is_extended = permit.get_timeout_extension() < self.plan.get_max_timeout_extension()
+            && (0..self.plan.sites.len()).any(is_delayed);
+        if is_extended {
+            permit.extend_timeout(TIMEOUT_EXTENSION_STEP);
+            self.deadline += TIMEOUT_EXTENSION_STEP;
+            self.dispatcher.deadline = self.dispatcher.deadline.max(self.deadline);
+        }
+        is_extended
     }
 
     fn fail_unfinished_sites(&mut self) {

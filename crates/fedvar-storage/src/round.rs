@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -22,7 +23,8 @@ use crate::permits::{Admission, Permit, PermitPool};
 use crate::schedule::ObjectRequest;
 use crate::{ReadContext, ReadError};
 
-/// How often a read that waits for a permit or a response checks its circuit breakers.
+/// How often a read that waits for a permit or a response checks its circuit breakers. One that then waits for a permit
+/// or for its body shows a backlog.
 const BREAKER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// How often a bulk read checks whether its object hangs, and so puts no load on the link.
 const WINDOW_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -91,10 +93,14 @@ impl Drop for OpenAttempts<'_> {
 impl Round {
     /// Returns the first valid response, or a failure once no attempt is left or a circuit breaker has opened.
     pub async fn run<T>(self, validate: &impl Fn(Response) -> Result<T, Failure>) -> Result<T, Failure> {
-        let round = Arc::new(self);
+        let (round, has_permit) = (Arc::new(self), AtomicBool::new(false));
         let wait_until_open = async {
             loop {
                 tokio::time::sleep(BREAKER_CHECK_INTERVAL).await;
+                let awaits_head = has_permit.load(Relaxed) && round.progress.response_time.lock().is_none();
+                if round.context.class == WorkClass::Interactive && !awaits_head {
+                    round.state.permits.lock_schedule().record_delayed_read(&round.request.path, Instant::now());
+                }
                 let error = round.state.permits.find_read_error(round.context.class, &round.request);
                 if let Some(error @ ReadError::CircuitOpen { .. }) = error {
                     return error;
@@ -103,7 +109,7 @@ impl Round {
         };
         tokio::select! {
             biased;
-            result = round.run_attempts(validate) => result,
+            result = round.run_attempts(validate, &has_permit) => result,
             error = wait_until_open => Err(error.into()),
         }
     }
@@ -113,10 +119,12 @@ impl Round {
     async fn run_attempts<T>(
         self: &Arc<Self>,
         validate: &impl Fn(Response) -> Result<T, Failure>,
+        has_permit: &AtomicBool,
     ) -> Result<T, Failure> {
         let (state, size) = (&self.state, self.target.get_max_body_size());
         let Admission { permit, mut window_charge } =
             state.permits.acquire_permit(self.context, size, Some(self.request.clone())).await?;
+        has_permit.store(true, Relaxed);
         let (class, start_time) = (self.context.class, permit.start.time);
         let permit_count = state.permits.lock_schedule().permit_count;
         let schedule = state.hedging.lock().start_read(class, permit_count);

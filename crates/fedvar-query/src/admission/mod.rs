@@ -1,7 +1,7 @@
 //! Bounds the queries that a coordinator runs at one time, and shares the bound among users.
 //!
-//! A query takes a slot of the CPU's window before it is planned, memory with its plan, and a slot of the read window
-//! before its first task. Every coordinator observes the same queues, so a user who floods several of them is limited at each.
+//! A query takes a slot of the CPU's window before it is planned, memory with its plan, and room at each saturated site
+//! and a slot of the read window before its first task. Every coordinator observes the same queues, so a user who floods several of them is limited at each.
 
 mod delay;
 mod load;
@@ -25,13 +25,13 @@ use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit, Semaphore, Semaphor
 use tokio::time::Instant;
 
 use self::delay::StandingDelay;
-use self::load::ReadLoad;
+use self::load::{ReadLoad, ReadRequest};
 use self::pacing::{Pacer, Ticket, estimate_cost};
 pub(crate) use self::planning::{PlanSize, PlanningPermit, PlanningQueues};
 pub(crate) use self::window::Slot;
 use self::window::{Delays, SlotRequest, Window};
 use crate::QueryError;
-use crate::dispatch::{MAX_SLOW_SITE_READ_DELAY, ReaderDirectory};
+use crate::dispatch::{MAX_SLOW_SITE_READ_DELAY, OpenTasks, ReaderDirectory};
 use crate::plan::Plan;
 
 /// The memory that one unit stands for.
@@ -67,6 +67,9 @@ const TASKS_PER_WEIGHT: u64 = 64;
 const MAX_WEIGHT: u64 = 32;
 /// Before its commit, a query waits about this often for a thread.
 const QUEUES_PER_QUERY: u32 = 3;
+/// A query that waits for a saturated site checks it after a quarter of its wait so far, so the latest tends to be first.
+const MIN_SITE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_SITE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(60);
 const ADMISSION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -144,6 +147,10 @@ pub(crate) struct AdmissionPermit {
     is_uncached: bool,
     /// Locked while the query waits for it.
     read_slot: AsyncMutex<Option<Slot>>,
+    /// Its tasks at saturated sites, from its admission until the dispatcher counts them.
+    reserved_tasks: Mutex<Vec<OpenTasks>>,
+    /// The time that the service's own load has added to its timeout.
+    timeout_extension: Mutex<Duration>,
     user_row_buffers: Arc<Semaphore>,
     user_result_memory: Arc<Semaphore>,
     is_paced: bool,
@@ -314,6 +321,8 @@ impl Admission {
             is_reading: AtomicBool::new(false),
             is_uncached,
             read_slot: AsyncMutex::new(None),
+            reserved_tasks: Mutex::default(),
+            timeout_extension: Mutex::default(),
             user_row_buffers: own.row_buffers.clone(),
             user_result_memory: own.result_memory.clone(),
             is_paced: ticket.is_some(),
@@ -329,24 +338,47 @@ impl AdmissionPermit {
         self.class == WorkClass::Interactive && !self.is_paced
     }
 
-    /// Counts the query among those that read from the sites, unless it is counted or its data is likely to be cached.
-    pub fn admit_reads(&self, plan: &Plan, directory: &ReaderDirectory) -> Result<(), QueryError> {
-        if !self.is_uncached || self.is_reading.load(Relaxed) {
-            return Ok(());
-        }
-        let congested_site = directory.find_congested_site(plan);
+    /// Returns false if the query must wait for a saturated site.
+    fn try_admit_reads(
+        &self,
+        plan: &Plan,
+        directory: &ReaderDirectory,
+        wait_duration: Duration,
+    ) -> Result<bool, QueryError> {
+        let sites = directory.list_saturated_sites(plan);
         let Usage { reads, users, .. } = &mut *self.admission.usage.lock();
         let own = users.get_mut(&self.user).expect("a user with a permit has a usage");
-        congested_site.map_or(Ok(()), |site| reads.check_query(own.uncached_count, site))?;
-        reads.add_query(&mut own.uncached_count);
-        self.is_reading.store(true, Relaxed);
-        Ok(())
+        let request = ReadRequest { own_count: own.uncached_count, is_uncached: self.is_uncached, wait_duration };
+        let Some(tasks) = reads.reserve_tasks(&sites, &request)? else { return Ok(false) };
+        *self.reserved_tasks.lock() = tasks;
+        if self.is_uncached && !self.is_reading.swap(true, Relaxed) {
+            reads.add_query(&mut own.uncached_count);
+        }
+        Ok(true)
+    }
+
+    /// Call it once the query's first tasks are queued.
+    pub fn release_reserved_tasks(&self) {
+        self.reserved_tasks.lock().clear();
+    }
+
+    pub fn get_timeout_extension(&self) -> Duration {
+        *self.timeout_extension.lock()
+    }
+
+    pub fn extend_timeout(&self, duration: Duration) {
+        *self.timeout_extension.lock() += duration;
     }
 
     /// Delays or refuses an interactive query, unless it has a slot of the read window.
     pub async fn acquire_read_slot(&self, plan: &Plan, directory: &ReaderDirectory) -> Result<(), QueryError> {
         let (admission, mut slot) = (&self.admission, self.read_slot.lock().await);
         if self.class == WorkClass::Interactive && slot.is_none() {
+            let start_time = Instant::now();
+            while !self.try_admit_reads(plan, directory, start_time.elapsed())? {
+                let interval = (start_time.elapsed() / 4).clamp(MIN_SITE_CHECK_INTERVAL, MAX_SITE_CHECK_INTERVAL);
+                tokio::time::sleep(interval).await;
+            }
             let delays = admission.measure_read_delays(directory);
             let task_count = (plan.tasks.len() - plan.probed_results.len()) as u64;
             let request = SlotRequest {

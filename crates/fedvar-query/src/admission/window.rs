@@ -40,7 +40,7 @@ const REGAINING_TIME: Duration = Duration::from_secs(1);
 
 /// One user gets half.
 const MAX_WAITER_COUNT: usize = 4096;
-const MAX_WAIT: Duration = Duration::from_secs(5);
+pub(super) const MAX_WAIT: Duration = Duration::from_secs(5);
 /// An overload begins when this many queries of light users wait, and they would need this long to start.
 const MIN_OVERLOAD_BACKLOG: (usize, Duration) = (192, Duration::from_millis(500));
 /// As in CoDel, it also begins when one of them has waited this long, because a small excess fills the backlog slowly.
@@ -49,7 +49,7 @@ const MAX_STANDING_WAIT: Duration = Duration::from_secs(1);
 const MIN_OVERLOAD_RATIO: f64 = 0.75;
 /// It ends this long after the last refusal of a light user.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
-const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(40);
+pub(super) const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(40);
 
 /// The waits that queues now add to a query.
 #[derive(Clone, Copy, Default)]

@@ -3,10 +3,8 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use fedvar_protocol::Name;
-
 use super::placement::{hash_text, mix_hash};
-use crate::plan::Plan;
+use crate::plan::{Plan, TargetForm};
 
 const SLOT_COUNT: usize = 1 << 16;
 /// Loci are remembered in aligned windows of 64 kb.
@@ -17,12 +15,6 @@ const READ_PENALTY: u8 = 3;
 const MAX_SCORE: u8 = 12;
 /// One answer from memory proves little, because many absent variants need no read.
 const MIN_CACHED_SCORE: u8 = 2;
-
-pub(crate) struct CongestedSite<'a> {
-    pub id: &'a Name,
-    /// The uncached queries of one coordinator that the site's permits can serve in time.
-    pub max_query_count: u64,
-}
 
 #[derive(Clone, Copy, Default)]
 struct Window {
@@ -63,7 +55,9 @@ impl CachedWindows {
     fn find_window(&self, plan: &Plan) -> Option<(&AtomicU32, Window)> {
         let locus = plan.target.loci.first()?;
         let contig_hash = hash_text(plan.target.contigs[locus.contig_index as usize].key.as_str());
-        let hash = mix_hash(contig_hash, locus.interval.start >> WINDOW_SHIFT);
+        // A variant without a read says nothing about the pages of a region.
+        let is_region = matches!(plan.target.form, TargetForm::Regions);
+        let hash = mix_hash(contig_hash, 2 * (locus.interval.start >> WINDOW_SHIFT) + u64::from(is_region));
         let (slot, tag) = (&self.0[hash as usize % SLOT_COUNT], (hash >> 48) as u16);
         let window = Some(Window::load(slot)).filter(|window| window.tag == tag && window.remaining_lifetime_s > 0);
         Some((slot, window.unwrap_or(Window { tag, ..Window::default() })))

@@ -1,5 +1,6 @@
 //! Sends one query's tasks to readers, and sends them again until one reader answers.
 
+mod backlog;
 mod congestion;
 mod deferral;
 mod health;
@@ -28,7 +29,7 @@ use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-pub(crate) use self::congestion::CongestedSite;
+pub(crate) use self::backlog::OpenTasks;
 use self::deferral::DeferredQueue;
 use self::health::Worker;
 pub(crate) use self::list_sums::sum_resident_counts;
@@ -36,7 +37,7 @@ use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
 pub(crate) use self::probe::{probe_sites, send_probes};
 use self::readers::ReaderTable;
-pub(crate) use self::readers::{MAX_SLOW_SITE_READ_DELAY, ReaderDirectory, UnreachableSites};
+pub(crate) use self::readers::{MAX_SLOW_SITE_READ_DELAY, ReaderDirectory, SaturatedSite, UnreachableSites};
 use self::site_health::MIN_CONFIRMING_READER_COUNT;
 pub(crate) use self::site_health::SiteHealth;
 use self::site_load::SiteLoad;
@@ -124,6 +125,8 @@ pub(crate) struct Dispatcher<'a> {
     /// Refreshed at every check.
     table: Arc<ReaderTable>,
     tasks: Vec<TaskState>,
+    /// By site index, the needed tasks of an interactive plan. It is empty until one is queued.
+    open_tasks: Vec<Option<OpenTasks>>,
     /// Attempts to start at the next call of [`Self::wait_for_events`].
     ready_attempts: Vec<Attempt>,
     delayed_attempts: Vec<(Instant, Attempt)>,
@@ -150,6 +153,7 @@ impl<'a> Dispatcher<'a> {
             deadline: context.deadline,
             table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
+            open_tasks: Vec::new(),
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
             delayed_attempts: Vec::new(),
             deferred_queues: BTreeMap::new(),
@@ -163,6 +167,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     pub fn queue_task(&mut self, task_index: usize, min_margin: u64) {
+        self.set_needed(task_index, true);
         let generation = self.tasks[task_index].generation + 1;
         self.tasks[task_index] = TaskState { is_needed: true, generation, min_margin, ..TaskState::default() };
         self.ready_attempts.push(Attempt { task_index: task_index as u32, generation });
@@ -170,7 +175,30 @@ impl<'a> Dispatcher<'a> {
 
     /// A call is cancelled at the next check once none of its tasks is needed.
     pub fn cancel_tasks(&mut self, task_indexes: Range<usize>) {
-        self.tasks[task_indexes].iter_mut().for_each(|task| task.is_needed = false);
+        task_indexes.for_each(|task_index| self.set_needed(task_index, false));
+    }
+
+    fn set_needed(&mut self, task_index: usize, is_needed: bool) {
+        let was_needed = std::mem::replace(&mut self.tasks[task_index].is_needed, is_needed);
+        if was_needed == is_needed || self.plan.class != WorkClass::Interactive {
+            return;
+        }
+        let site_index = self.plan.get_task_dataset(task_index).site_index;
+        self.open_tasks.resize_with(self.plan.sites.len(), || None);
+        match (&mut self.open_tasks[site_index], is_needed) {
+            (Some(tasks), true) => tasks.add_tasks(1),
+            (Some(tasks), false) => tasks.remove_tasks(1),
+            (tasks @ None, true) => {
+                let group = self.table.get_group(&self.plan.sites[site_index].site.id);
+                *tasks = Some(OpenTasks::new(group.map_or_else(Arc::default, |group| group.load.backlog.clone()), 1));
+            }
+            (None, false) => {}
+        }
+    }
+
+    /// Returns whether the service's own load explains why tasks of the site have not ended.
+    pub fn is_delayed_by_load(&self, site_index: usize) -> bool {
+        self.directory.is_delayed_by_load(&self.plan.sites[site_index].site.id)
     }
 
     /// Returns the error of a site whose tasks have not ended, with `reason` before the last error of one of them.
@@ -271,11 +299,12 @@ impl<'a> Dispatcher<'a> {
             self.task_builder.build_task(self.plan, attempt.task_index as usize, task.min_margin)
         });
         let start_time = Instant::now();
+        let deadline = self.deadline + self.plan.get_max_timeout_extension();
         let request = RunTasks {
             query_id: self.context.query_id,
             class: self.context.task_class,
             user: self.context.user,
-            timeout_ms: self.deadline.saturating_duration_since(start_time).as_millis() as u64 + 1,
+            timeout_ms: deadline.saturating_duration_since(start_time).as_millis() as u64 + 1,
             tasks: tasks.collect(),
         };
         let channel = worker.get_channel(request.class);
@@ -294,9 +323,9 @@ impl<'a> Dispatcher<'a> {
             match result.outcome {
                 Ok(output) => {
                     let task_index = attempt.task_index as usize;
-                    let (task, latency) = (&mut self.tasks[task_index], call.start_time.elapsed());
-                    task.is_needed = false;
+                    let (task, latency) = (&self.tasks[task_index], call.start_time.elapsed());
                     let has_hedge_won = task.is_hedged && task.recent_workers[0] == Some(call.worker.id);
+                    self.set_needed(task_index, false);
                     if (output.has_read_site || has_hedge_won)
                         && let Some(load) = self.find_site_load(attempt)
                     {

@@ -78,7 +78,8 @@ impl<'a> Placer<'a> {
         };
         let rank_hash = |worker: &&Arc<Worker>| Reverse(rank_reader(key, worker.id));
         // A frequent run stays with its reader, which will cache it.
-        if !(is_movable && run_rate <= SAMPLING_PERIOD && tuning.balances_readers && group.load.is_congested()) {
+        let has_queue = || group.load.is_congested() || group.health.is_backlogged();
+        if !(is_movable && run_rate <= SAMPLING_PERIOD && tuning.balances_readers && has_queue()) {
             return group.workers.iter().min_by_key(|worker| (rank_health(worker), rank_hash(worker)));
         }
         let mut readers = group.workers.iter().min_set_by_key(rank_health);

@@ -19,7 +19,9 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::congestion::{CachedWindows, CongestedSite};
+use super::MAX_SLOW_SITE_QUEUE_DELAY;
+use super::backlog::{SiteBacklog, SiteState};
+use super::congestion::CachedWindows;
 use super::health::{
     MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_median_link_delay, compute_median_queue_delay,
     compute_silence_timeout, mark_overloaded_workers,
@@ -29,7 +31,7 @@ use super::site_health::SiteHealth;
 use super::site_load::SiteLoad;
 use crate::hot::HotBlocks;
 use crate::pauses::PauseClock;
-use crate::plan::Plan;
+use crate::plan::{Plan, PlannedSite};
 
 /// The time in which the successor of a lost reader loads the site's indexes and keys.
 const WARM_UP_DURATION: Duration = Duration::from_secs(5);
@@ -43,8 +45,6 @@ pub(super) struct ReaderGroup {
     pub workers: Vec<Arc<Worker>>,
     pub load: Arc<SiteLoad>,
     pub health: Arc<SiteHealth>,
-    /// The part of the cap that is not in quarantine.
-    available_permit_count: u32,
     warm_up_ends: BTreeMap<WorkerId, Instant>,
     /// When each reader joined the group, unless it is among the first.
     joining_times: BTreeMap<WorkerId, Instant>,
@@ -87,6 +87,14 @@ impl ReaderGroup {
     }
 }
 
+/// A site whose permits or link cannot carry the demand.
+pub(crate) struct SaturatedSite {
+    pub id: Name,
+    pub backlog: Arc<SiteBacklog>,
+    /// The tasks that a query would add.
+    pub task_count: u32,
+}
+
 /// The sites of which this coordinator reaches no reader.
 #[derive(Clone, Copy)]
 pub(crate) struct UnreachableSites {
@@ -124,6 +132,16 @@ impl ReaderTable {
         }
     }
 
+    /// `elapsed` is the time since the last call. Returns whether a site is saturated.
+    fn update_backlogs(&self, elapsed: Duration) -> bool {
+        for ReaderGroup { load, health, .. } in self.groups.values() {
+            let (is_backlogged, has_long_delay) = (health.is_backlogged(), load.has_long_delay());
+            let state = SiteState { is_backlogged, has_long_delay, base_latency: load.get_base_latency() };
+            load.backlog.update_limit(state, elapsed);
+        }
+        self.groups.values().any(|group| group.load.backlog.get_max_task_count().is_some())
+    }
+
     pub fn count_workers(&self) -> usize {
         self.workers.len()
     }
@@ -144,7 +162,7 @@ pub(crate) struct ReaderDirectory {
     read_delay_us: AtomicU32,
     /// 0 until every reader has reported its own.
     decode_thread_count: AtomicU32,
-    has_congested_site: AtomicBool,
+    has_saturated_site: AtomicBool,
     pub cached_windows: CachedWindows,
     pub rerouted_tasks: Counter,
     pub pauses: PauseClock,
@@ -164,7 +182,7 @@ impl ReaderDirectory {
             link_delay_us: AtomicU32::new(0),
             read_delay_us: AtomicU32::new(0),
             decode_thread_count: AtomicU32::new(0),
-            has_congested_site: AtomicBool::new(false),
+            has_saturated_site: AtomicBool::new(false),
             cached_windows: CachedWindows::default(),
             rerouted_tasks: Counter::default(),
             pauses: PauseClock::default(),
@@ -197,11 +215,10 @@ impl ReaderDirectory {
             });
             let (load, health) =
                 previous.get_group(site).map(|group| (group.load.clone(), group.health.clone())).unwrap_or_default();
-            let available_permit_count = grants.count_available_permits(site);
             let workers: Vec<_> = workers.collect();
             let warm_up_ends = previous.get_group(site).map(|group| group.plan_warm_up(&workers)).unwrap_or_default();
             let joining_times = previous.get_group(site).map(|group| group.record_joins(&workers)).unwrap_or_default();
-            let group = ReaderGroup { workers, load, health, available_permit_count, warm_up_ends, joining_times };
+            let group = ReaderGroup { workers, load, health, warm_up_ends, joining_times };
             table.groups.insert(site.clone(), group);
         }
         table
@@ -223,17 +240,27 @@ impl ReaderDirectory {
         Some(self.decode_thread_count.load(Relaxed)).filter(|&count| count > 0)
     }
 
-    /// Returns the congested site that serves the fewest queries, among those that `plan` can read.
-    pub fn find_congested_site<'a>(&self, plan: &'a Plan) -> Option<CongestedSite<'a>> {
-        let table = self.has_congested_site.load(Relaxed).then(|| self.get_table())?;
-        let congested_sites = plan.sites.iter().filter(|site| plan.has_open_tasks_at(site)).filter_map(|site| {
-            let group = table
-                .get_group(&site.site.id)
-                .filter(|group| group.load.is_congested() && !group.health.is_degraded())?;
-            let max_query_count = group.load.compute_max_query_count(group.available_permit_count);
-            Some(CongestedSite { id: &site.site.id, max_query_count })
-        });
-        congested_sites.min_by_key(|site| site.max_query_count)
+    /// Returns the saturated sites at which `plan` has open tasks.
+    pub fn list_saturated_sites(&self, plan: &Plan) -> Vec<SaturatedSite> {
+        let Some(table) = self.has_saturated_site.load(Relaxed).then(|| self.get_table()) else { return Vec::new() };
+        let find_saturation = |site: &PlannedSite| {
+            let task_count = Some(plan.count_open_tasks_at(site) as u32).filter(|&count| count > 0)?;
+            let backlog = &table.get_group(&site.site.id)?.load.backlog;
+            backlog.get_max_task_count()?;
+            Some(SaturatedSite { id: site.site.id.clone(), backlog: backlog.clone(), task_count })
+        };
+        plan.sites.iter().filter_map(find_saturation).collect()
+    }
+
+    /// Returns whether the service's own load explains why tasks of `site` have not ended.
+    pub fn is_delayed_by_load(&self, site: &str) -> bool {
+        let is_overloaded =
+            self.get_queue_delay() >= MAX_SLOW_SITE_QUEUE_DELAY || self.get_read_delay() > MAX_SLOW_SITE_READ_DELAY;
+        self.get_table().get_group(site).is_some_and(|group| {
+            (is_overloaded || group.load.backlog.is_delaying())
+                && !group.health.is_degraded()
+                && group.workers.iter().any(|worker| !worker.is_avoided(WorkClass::Scan))
+        })
     }
 
     /// Returns the wait for a thread at this coordinator, or at the median worker if that is longer.
@@ -289,7 +316,7 @@ impl ReaderDirectory {
     /// Pings each reader, and ages the statistics of runs and sites. Never returns.
     pub async fn monitor_workers(&self) {
         let mut monitors = BTreeMap::<WorkerId, (Arc<Worker>, AbortOnDropHandle<()>)>::new();
-        let (mut last_decay_time, mut had_conditions) = (Instant::now(), false);
+        let (mut last_update_time, mut last_decay_time, mut had_conditions) = (Instant::now(), Instant::now(), false);
         loop {
             self.pauses.record_tick();
             let table = self.get_table();
@@ -315,7 +342,8 @@ impl ReaderDirectory {
                     group.load.clear_congestion();
                 }
             }
-            self.has_congested_site.store(table.groups.values().any(|group| group.load.is_congested()), Relaxed);
+            let elapsed = std::mem::replace(&mut last_update_time, Instant::now()).elapsed();
+            self.has_saturated_site.store(table.update_backlogs(elapsed), Relaxed);
             self.queue_delay_us.store(compute_median_queue_delay(table.workers.values()).as_micros() as u32, Relaxed);
             self.link_delay_us.store(compute_median_link_delay(table.workers.values()).as_micros() as u32, Relaxed);
             self.read_delay_us.store(table.update_read_delay().as_micros() as u32, Relaxed);

@@ -31,6 +31,7 @@ pub(crate) struct SiteHealth {
     failing_readers: RwLock<BTreeMap<WorkerId, Instant>>,
     is_open: AtomicBool,
     is_slow: AtomicBool,
+    is_backlogged: AtomicBool,
     /// Present while the site is down.
     outage: RwLock<Option<Outage>>,
 }
@@ -61,6 +62,11 @@ impl SiteHealth {
         self.is_slow.load(Relaxed) || self.is_open()
     }
 
+    /// Returns whether the site is not degraded, and reads wait for its permits or its link at a reader.
+    pub fn is_backlogged(&self) -> bool {
+        self.is_backlogged.load(Relaxed) && !self.is_degraded()
+    }
+
     /// Returns whether the site is down, and has not denied the data that it confirmed `age` ago.
     pub fn allows_stale_data(&self, age: Duration) -> bool {
         self.outage.read().as_ref().is_some_and(|outage| outage.denial_age.is_none_or(|denial_age| denial_age > age))
@@ -84,5 +90,6 @@ impl SiteHealth {
         *self.outage.write() = is_in_outage.then_some(Outage { denial_age });
         self.is_open.store(is_open, Relaxed);
         self.is_slow.store(conditions.iter().any(|(_, condition)| condition.is_slow), Relaxed);
+        self.is_backlogged.store(conditions.iter().any(|(_, condition)| condition.is_backlogged), Relaxed);
     }
 }

@@ -1,9 +1,11 @@
 //! The latency of a site's interactive tasks, and the budget for sending a late one to a second reader.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32};
 use std::time::Duration;
 
+use super::backlog::SiteBacklog;
 use super::reader_shares::ReaderShares;
 
 /// A hedge costs this many credits, and each task that reads the site earns one.
@@ -13,9 +15,6 @@ const MAX_HEDGE_CREDIT: i32 = 64 * HEDGE_COST;
 /// A site is congested for [`CONGESTION_DURATION_S`] after its mean latency has exceeded this.
 const CONGESTION_LATENCY_US: u32 = 1_000_000;
 const CONGESTION_DURATION_S: u32 = 5;
-const QUERIES_PER_PERMIT: u64 = 2;
-/// A congested site gets the queries that it answers in this time, which one that is merely slow never exceeds.
-const MAX_BACKLOG_S: u32 = 3;
 
 /// The base latency follows a site that has become slower by 120 ms a minute.
 const BASE_RISE_PER_UPDATE_US: u32 = 100;
@@ -34,9 +33,7 @@ pub(super) struct SiteLoad {
     /// The tasks that have read the site in this second.
     read_count: AtomicU32,
     had_reads: AtomicBool,
-    /// Those of the previous second, or the maximum unless the site was congested throughout it.
-    congested_read_rate: AtomicU32,
-    was_congested: AtomicBool,
+    pub backlog: Arc<SiteBacklog>,
     pub shares: ReaderShares,
 }
 
@@ -49,8 +46,7 @@ impl Default for SiteLoad {
             remaining_congestion_s: AtomicU32::new(0),
             read_count: AtomicU32::new(0),
             had_reads: AtomicBool::new(false),
-            congested_read_rate: AtomicU32::new(u32::MAX),
-            was_congested: AtomicBool::new(false),
+            backlog: Arc::default(),
             shares: ReaderShares::default(),
         }
     }
@@ -66,6 +62,7 @@ impl SiteLoad {
             self.remaining_congestion_s.store(CONGESTION_DURATION_S, Relaxed);
         }
         self.read_count.fetch_add(1, Relaxed);
+        self.backlog.record_read();
         self.add_credit(1);
     }
 
@@ -87,15 +84,16 @@ impl SiteLoad {
         self.remaining_congestion_s.load(Relaxed) > 0
     }
 
-    /// Returns the uncached queries that a coordinator runs while the site is congested and has `permit_count`.
-    pub fn compute_max_query_count(&self, permit_count: u32) -> u64 {
-        let is_near_timeout = self.mean_latency_us.load(Relaxed) > 4 * CONGESTION_LATENCY_US;
-        let backlog_count = self.congested_read_rate.load(Relaxed).saturating_mul(MAX_BACKLOG_S);
-        (QUERIES_PER_PERMIT * u64::from(permit_count)).min(backlog_count.into()).max(if is_near_timeout {
-            32
-        } else {
-            128
-        })
+    /// Returns whether the site's tasks take so much longer than usual that they must wait in a queue.
+    pub fn has_long_delay(&self) -> bool {
+        let mean_latency = Duration::from_micros(self.mean_latency_us.load(Relaxed).into());
+        let delay = mean_latency.saturating_sub(self.get_base_latency() * 3 / 2);
+        self.is_congested() && delay.as_micros() > CONGESTION_LATENCY_US.into()
+    }
+
+    /// Returns the latency of a task without a queue.
+    pub fn get_base_latency(&self) -> Duration {
+        Duration::from_micros(self.base_latency_us.load(Relaxed).min(self.mean_latency_us.load(Relaxed)).into())
     }
 
     /// Call it while the site itself is degraded, so that its latency counts as no congestion, also after its recovery.
@@ -106,10 +104,7 @@ impl SiteLoad {
     /// Call it once a second.
     pub fn age_congestion(&self) {
         let _ = self.remaining_congestion_s.fetch_update(Relaxed, Relaxed, |seconds| seconds.checked_sub(1));
-        let (read_count, was_congested) =
-            (self.read_count.swap(0, Relaxed), self.was_congested.swap(self.is_congested(), Relaxed));
-        self.had_reads.store(read_count > 0, Relaxed);
-        self.congested_read_rate.store(if was_congested { read_count } else { u32::MAX }, Relaxed);
+        self.had_reads.store(self.read_count.swap(0, Relaxed) > 0, Relaxed);
     }
 
     pub fn refund_hedge(&self) {

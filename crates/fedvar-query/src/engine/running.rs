@@ -118,12 +118,12 @@ impl ChunkSink for ResultSink<'_> {
         let (engine, query) = (self.engine, self.query);
         // A query that has an ID is not refused.
         let can_refuse = || !engine.0.running_queries.lock().contains_key(&query.id);
-        let mut admission = engine.admit_reads(query);
-        if admission.is_ok() && can_refuse() {
-            admission = Box::pin(query.permit.acquire_read_slot(&query.get_progress().plan, &engine.0.directory)).await;
-        }
-        if admission.is_err() && can_refuse() {
-            return admission;
+        if can_refuse() {
+            let plan = query.get_progress().plan.clone();
+            let admission = Box::pin(query.permit.acquire_read_slot(&plan, &engine.0.directory)).await;
+            if admission.is_err() && can_refuse() {
+                return admission;
+            }
         }
         match self.query.has_early_record() {
             true => Ok(()),
@@ -201,23 +201,8 @@ impl QueryEngine {
         planner.build_plan(&stored.request, &scope).await
     }
 
-    pub(super) fn admit_query(
-        &self,
-        id: QueryId,
-        stored_request: StoredRequest,
-        plan: Plan,
-        earlier_duration: Duration,
-    ) -> Result<Arc<RunningQuery>, QueryError> {
-        let query = self.admit_query_without_reads(id, stored_request, plan, earlier_duration)?;
-        self.admit_reads(&query).map(|()| query)
-    }
-
-    pub(super) fn admit_reads(&self, query: &RunningQuery) -> Result<(), QueryError> {
-        query.permit.admit_reads(&query.get_progress().plan, &self.0.directory)
-    }
-
     /// The query can still be refused before its first task, so one that needs none is never refused for its reads.
-    pub(super) fn admit_query_without_reads(
+    pub(super) fn admit_query(
         &self,
         id: QueryId,
         stored_request: StoredRequest,

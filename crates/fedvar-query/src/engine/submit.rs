@@ -289,10 +289,9 @@ impl QueryEngine {
             check_repeated_request(&record.request, &stored_request.request)?;
             return Ok(Admitted::Stored(record));
         }
-        let query = self.admit_query_without_reads(id, stored_request, plan, submission_time.elapsed())?;
+        let query = self.admit_query(id, stored_request, plan, submission_time.elapsed())?;
         drop(planning_permit);
         if wait < MIN_REFUSAL_WAIT {
-            self.admit_reads(&query)?;
             query.permit.acquire_read_slot(&query.get_progress().plan, &self.0.directory).await?;
         }
         let slot = query.permit.needs_slot().then_some(slot);

@@ -303,44 +303,13 @@ async fn plan_that_cannot_meet_its_timeout_names_the_dataset_and_the_remedy() {
     assert!(error.message.contains("at least 100 s") && error.message.contains("d4"), "{error}");
 }
 
-/// Offers 200 uncached and 100 cached queries/s for 30 s, while one site of three serves 60 reads a second.
-#[tokio::test(start_paused = true)]
-async fn congested_site_causes_busy_responses_for_uncached_queries_only() {
-    let cluster = Arc::new(Cluster::start(create_many_datasets()[..3].to_vec()).await);
-    let mut idle_time = Instant::now();
-    cluster.set_reaction(move |_, site, task| match &task.operation {
-        Operation::Lookup(lookups) if lookups[0].variant.position == 100 => Reaction::AnswerAfter(Duration::ZERO),
-        _ if site != "s0" => ANSWER,
-        _ => {
-            idle_time = idle_time.max(Instant::now()) + Duration::from_secs(1) / 60;
-            Reaction::AnswerAfter(idle_time - Instant::now())
-        }
-    });
-    let mut queries = Vec::new();
-    for index in 0..9000 {
-        let position = if index % 3 == 0 { 100 } else { 1_000_000 + index };
-        let (cluster, request) = (cluster.clone(), json!({"kind": "count", "variant": format!("1:{position}:A:G")}));
-        queries.push(tokio::spawn(async move {
-            submit_as(&cluster, &format!("user{index}"), request).await.ok().map(|document| document.state)
-        }));
-        if index % 3 == 0 {
-            sleep(Duration::from_millis(10)).await;
-        }
-    }
-    let states: Vec<_> = join_all(queries).await.into_iter().map(Result::unwrap).collect();
-    assert!(states.iter().step_by(3).all(Option::is_some));
-    assert!(states.iter().flatten().all(|&state| state == QueryState::Complete));
-    let admitted_count = states.iter().flatten().count();
-    assert!(admitted_count > 3000 + 1700, "{admitted_count} queries were admitted");
-}
-
 /// Sends `rate` uncached queries a second from `user_count` users, and returns each one's duration or error.
 async fn offer_load(cluster: &Arc<Cluster>, user_prefix: &str, load: [u32; 3]) -> Vec<Result<Duration, QueryError>> {
     offer_requests(cluster, user_prefix, load, build_variant_request(), LONG_WAIT).await
 }
 
 /// Asserts that each admitted query becomes complete.
-async fn offer_requests(
+pub async fn offer_requests(
     cluster: &Arc<Cluster>,
     user_prefix: &str,
     [user_count, rate, duration_s]: [u32; 3],

@@ -14,6 +14,7 @@ mod properties;
 mod refusals;
 mod restrictions;
 mod row_results;
+mod saturation;
 mod sheets;
 mod site_health;
 mod spilled_rows;

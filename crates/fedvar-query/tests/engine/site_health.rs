@@ -11,8 +11,14 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, WORKERS, assert_includes};
 use crate::failures::create_many_datasets;
 
-const OPEN: SiteCondition =
-    SiteCondition { is_failing: true, is_open: true, is_slow: false, is_in_outage: true, denial_age: None };
+const OPEN: SiteCondition = SiteCondition {
+    is_failing: true,
+    is_open: true,
+    is_slow: false,
+    is_backlogged: false,
+    is_in_outage: true,
+    denial_age: None,
+};
 
 fn fail_as_open(silence_s: u64) -> Reaction {
     Reaction::Fail(SiteFailure::CircuitOpen { silence: Duration::from_secs(silence_s), cause: "hang".into() }.into())

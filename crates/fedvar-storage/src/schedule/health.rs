@@ -23,6 +23,8 @@ const STRAGGLER_FACTOR: u32 = 4;
 const MAX_STRAGGLER_CREDIT: u32 = 8;
 /// The usual latency is the lowest median of this period.
 const USUAL_LATENCY_LIFETIME: Duration = Duration::from_secs(86_400);
+/// A backlog counts for this long after its last delayed read, so that a short gap in it admits no surge.
+const BACKLOG_LIFETIME: Duration = Duration::from_secs(3);
 /// So many probes take long enough for the readers to notice the recovery of a site that was down.
 const CONFIRMING_RESPONSE_COUNT: u32 = 5;
 const MAX_INVALID_OBJECT_COUNT: usize = 16;
@@ -46,6 +48,8 @@ pub(crate) struct SiteHealth {
     /// The highest number of an answered request, and its latency.
     latest_answer: (u64, Duration),
     straggler_credit: u32,
+    /// The latest time at which an interactive read had waited long for a permit or for its body.
+    delayed_read_time: Option<Instant>,
     /// With the time at which it was seen.
     usual_latency: Option<(Duration, Instant)>,
     /// The failures since the last valid response, and the latest of them.
@@ -91,9 +95,24 @@ impl SiteHealth {
 
     /// Returns the median latency if the site is slow. It excludes the wait for a permit, so demand does not raise it.
     pub fn get_slow_latency(&self) -> Option<Duration> {
-        let (usual_latency, _) = self.usual_latency?;
-        let threshold = (usual_latency * SLOWDOWN_FACTOR).clamp(MIN_SLOW_LATENCY, SLOW_LATENCY);
-        self.median_latency.filter(|&median| median >= threshold)
+        self.median_latency.filter(|&median| self.is_slow_latency(median))
+    }
+
+    fn is_slow_latency(&self, latency: Duration) -> bool {
+        self.usual_latency
+            .is_some_and(|(usual, _)| latency >= (usual * SLOWDOWN_FACTOR).clamp(MIN_SLOW_LATENCY, SLOW_LATENCY))
+    }
+
+    /// The latest response shows that a site has become slow before the median does.
+    pub fn record_delayed_read(&mut self, now: Instant) {
+        if !self.is_slow_latency(self.latest_answer.1) {
+            self.delayed_read_time = Some(now);
+        }
+    }
+
+    /// Returns whether the demand exceeds the permits or the link of a site that is not slow.
+    pub fn is_backlogged(&self, now: Instant) -> bool {
+        self.delayed_read_time.is_some_and(|time| now < time + BACKLOG_LIFETIME) && self.get_slow_latency().is_none()
     }
 
     pub fn get_overdue_time(&self) -> Duration {

@@ -279,12 +279,21 @@ impl Schedule {
     pub fn get_condition(&self, now: Instant) -> SiteCondition {
         let state = self.get_state(now);
         let is_withheld = self.withholdings.len() >= self.permit_count && !self.has_imminent_release(now);
+        let is_failing = self.breakers.is_site_failing(state) || self.health.has_repeated_failures() || is_withheld;
         SiteCondition {
-            is_failing: self.breakers.is_site_failing(state) || self.health.has_repeated_failures() || is_withheld,
+            is_failing,
+            is_backlogged: !is_failing && self.health.is_backlogged(now),
             is_open: self.breakers.is_site_open(state),
             is_slow: self.health.get_slow_latency().is_some(),
             is_in_outage: self.breakers.is_in_outage(None, state),
             denial_age: self.health.get_denial_time().map(|time| now - time),
+        }
+    }
+
+    /// Records an interactive read of `path` that has waited long for a permit or for its body, unless a fault explains that.
+    pub fn record_delayed_read(&mut self, path: &str, now: Instant) {
+        if !self.is_failing_object(path, now) {
+            self.health.record_delayed_read(now);
         }
     }
 

@@ -1,12 +1,12 @@
-//! When a reader reports its site as slow.
+//! When a reader reports its site as slow or as backlogged.
 
 use std::time::Duration;
 
 use fedvar_protocol::tuning::StorageTuning;
-use fedvar_storage::{SiteReader, Storage};
+use fedvar_storage::{ReadContext, SiteReader, Storage};
 use tokio::time::sleep;
 
-use crate::harness::{INTERACTIVE, create_storage, grant_permits};
+use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
 use crate::model::{Action, ModelSite, build_model_site, start_load, time_read, time_reads};
 
 fn open_reader(site: ModelSite) -> (Storage, SiteReader) {
@@ -50,4 +50,31 @@ async fn site_that_answers_a_quarter_of_its_requests_quickly_is_slow() {
     let _load = start_load(&reader, 20, 1, INTERACTIVE);
     sleep(Duration::from_secs(20)).await;
     assert_eq!(fetch_slowness(&storage).await, (true, true));
+}
+
+/// Returns whether the site is backlogged, every 100 ms for 8 s of a load that begins with `action`.
+async fn sample_backlog(action: Action, read_count: usize, context: ReadContext) -> Vec<bool> {
+    let site = ModelSite::with_latency(30);
+    let (storage, reader) = open_reader(site.clone());
+    time_reads(&reader, 100, 100, 1, INTERACTIVE).await;
+    site.set_action(action);
+    let (_load, mut samples) = (start_load(&reader, read_count, 1, context), Vec::new());
+    for _ in 0..80 {
+        sleep(Duration::from_millis(100)).await;
+        samples.push(storage.list_site_conditions().values().any(|condition| condition.is_backlogged));
+    }
+    samples
+}
+
+#[tokio::test(start_paused = true)]
+async fn site_is_backlogged_only_while_interactive_reads_wait_for_its_permits_or_its_link() {
+    let respond = |latency_ms| Action::Respond(Duration::from_millis(latency_ms));
+    for (action, read_count) in [(respond(30), 4000), (Action::StallBody(Duration::from_millis(250)), 10)] {
+        assert_eq!(sample_backlog(action, read_count, INTERACTIVE).await[2..], [true; 78]);
+        assert_eq!(sample_backlog(action, read_count, SCAN).await, [false; 80]);
+    }
+    assert_eq!(sample_backlog(respond(300), 100, INTERACTIVE).await, [false; 80]);
+    for latency_ms in [3_000, 60_000] {
+        assert_eq!(sample_backlog(respond(latency_ms), 4000, INTERACTIVE).await[7..], [false; 73]);
+    }
 }

@@ -237,7 +237,6 @@ impl QueryEngine {
         let blocked_sites = if is_final { blocked_sites.final_round } else { blocked_sites.regular_round };
         let round = Round { timeout, is_final, blocked_sites, ..self.load_round(record).await? };
         let query = self.create_running_query(record.id, stored_request, plan, age, permit);
-        self.admit_reads(&query)?;
         let round = query.round.get_or_init(|| round);
         let Some(registration) = self.register_query(&query) else { return Ok(RoundEnd::default()) };
         if query.get_sites().iter().any(|number| !record.sites.contains(number)) {

@@ -1,0 +1,116 @@
+//! Bounds the tasks that wait for a site whose permits or link cannot carry the demand (journal/site-backlog.md).
+//!
+//! By Little's law, a task waits for the open tasks divided by the rate at which they end. So a site may have as many
+//! open tasks as it has ended in the target time. That needs no estimate of its capacity, and holds at each coordinator.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+/// The time for which the tasks of a saturated site wait. It keeps the site busy although their sizes differ widely.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// Added to the limit, so that it can grow from 0, and the coordinators converge to equal shares.
+const MIN_TASK_COUNT: u32 = 8;
+/// A site that ends fewer tasks than one in this time would miss a default timeout even with [`MIN_TASK_COUNT`].
+/// It is slow, and no query is refused or kept waiting for it.
+const MAX_READ_INTERVAL: Duration = Duration::from_secs(2);
+/// The first tasks of a surge share the link, so none may end for this long.
+const MAX_PROGRESS_CREDIT: Duration = Duration::from_secs(6);
+
+#[derive(Default)]
+struct Throughput {
+    /// The tasks that have read the site, each with a weight that decays in the target time.
+    recent_read_count: f64,
+    /// Grows with the time, and falls by [`MAX_READ_INTERVAL`] with each read.
+    progress_deficit: Duration,
+}
+
+/// The interactive tasks of this coordinator at one site.
+#[derive(Default)]
+pub(crate) struct SiteBacklog {
+    open_task_count: AtomicU32,
+    /// Since the last update.
+    read_count: AtomicU32,
+    /// 0 while the site is not saturated.
+    max_task_count: AtomicU32,
+    is_delaying: AtomicBool,
+    throughput: Mutex<Throughput>,
+}
+
+/// What is known of a site at an update.
+pub(super) struct SiteState {
+    /// A reader reports a queue.
+    pub is_backlogged: bool,
+    /// The site's tasks take much longer than usual, although it is not slow.
+    pub has_long_delay: bool,
+    pub base_latency: Duration,
+}
+
+impl SiteBacklog {
+    pub(super) fn record_read(&self) {
+        self.read_count.fetch_add(1, Relaxed);
+    }
+
+    /// `elapsed` is the time since the last call.
+    pub(super) fn update_limit(&self, site: SiteState, elapsed: Duration) {
+        let (mut throughput, read_count) = (self.throughput.lock(), self.read_count.swap(0, Relaxed));
+        let decay = (-elapsed.div_duration_f64(TARGET_QUEUE_DELAY + site.base_latency * 3 / 2)).exp();
+        throughput.recent_read_count = throughput.recent_read_count * decay + f64::from(read_count);
+        let has_queue = site.is_backlogged || site.has_long_delay;
+        let deficit = (throughput.progress_deficit + elapsed).saturating_sub(MAX_READ_INTERVAL * read_count);
+        throughput.progress_deficit = if has_queue { deficit.min(2 * MAX_PROGRESS_CREDIT) } else { Duration::ZERO };
+        let is_delaying = has_queue && deficit < MAX_PROGRESS_CREDIT;
+        let max_task_count = MIN_TASK_COUNT + throughput.recent_read_count as u32;
+        self.max_task_count.store(if site.is_backlogged && is_delaying { max_task_count } else { 0 }, Relaxed);
+        self.is_delaying.store(is_delaying, Relaxed);
+    }
+
+    pub fn count_open_tasks(&self) -> u32 {
+        self.open_task_count.load(Relaxed)
+    }
+
+    /// Returns `None` unless the site is saturated.
+    pub fn get_max_task_count(&self) -> Option<u32> {
+        Some(self.max_task_count.load(Relaxed)).filter(|&count| count > 0)
+    }
+
+    /// Returns whether the site's tasks wait in a queue that advances.
+    pub(super) fn is_delaying(&self) -> bool {
+        self.is_delaying.load(Relaxed)
+    }
+}
+
+/// One query's part of a site's open tasks, until it is dropped.
+pub(crate) struct OpenTasks {
+    backlog: Arc<SiteBacklog>,
+    task_count: u32,
+}
+
+impl OpenTasks {
+    pub fn new(backlog: Arc<SiteBacklog>, task_count: u32) -> Self {
+        let mut tasks = Self { backlog, task_count: 0 };
+        tasks.add_tasks(task_count);
+        tasks
+    }
+
+    pub(super) fn add_tasks(&mut self, task_count: u32) {
+        self.task_count += task_count;
+        self.backlog.open_task_count.fetch_add(task_count, Relaxed);
+    }
+
+    pub(super) fn remove_tasks(&mut self, task_count: u32) {
+        self.task_count -= task_count;
+        self.backlog.open_task_count.fetch_sub(task_count, Relaxed);
+    }
+}
+
+impl Drop for OpenTasks {
+    fn drop(&mut self) {
+        if self.task_count > 0 {
+            self.remove_tasks(self.task_count);
+        }
+    }
+}
