@@ -44,8 +44,10 @@ pub struct SiteCondition {
     pub is_open: bool,
     /// The site's own response time has degraded.
     pub is_slow: bool,
-    /// The site responds in its usual time, but interactive reads wait for its permits or its link.
+    /// The site is not slow, but interactive reads wait for its permits or its link.
     pub is_backlogged: bool,
+    /// The backlog has raised the site's response time. The site counts as slow unless fewer tasks soon lower that.
+    pub may_have_link_queue: bool,
     /// The site is unreachable, times out, or answers 429 or 5xx.
     pub is_in_outage: bool,
     /// The time since it last answered a worker with 401, 403, 404 or another version.

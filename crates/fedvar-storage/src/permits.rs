@@ -318,7 +318,7 @@ impl Drop for Permit {
                 self.latency.filter(|&latency| schedule.health.admit_latency(self.start.number, latency))
             {
                 schedule.window.record_latency(latency, now);
-                schedule.health.record_median_latency(schedule.window.get_median_latency(), now);
+                schedule.health.record_latency(latency, schedule.window.get_median_latency(), now);
             }
             let outcome = std::mem::replace(&mut self.outcome, Outcome::NotSent);
             schedule.finish_request(

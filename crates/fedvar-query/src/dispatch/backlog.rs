@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 const TARGET_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// Added to the limit, so that it can grow from 0, and the coordinators converge to equal shares.
 const MIN_TASK_COUNT: u32 = 8;
+/// Replace those two while the queue raises the site's response time. They bring that below the least of a slow site.
+const LINK_QUEUE_LIMITS: (Duration, u32) = (Duration::from_millis(150), 1);
 /// A site that ends fewer tasks than one in this time would miss a default timeout even with [`MIN_TASK_COUNT`].
 /// It is slow, and no query is refused or kept waiting for it.
 const MAX_READ_INTERVAL: Duration = Duration::from_secs(2);
@@ -44,6 +46,7 @@ pub(crate) struct SiteBacklog {
 pub(super) struct SiteState {
     /// A reader reports a queue.
     pub is_backlogged: bool,
+    pub may_have_link_queue: bool,
     /// The site's tasks take much longer than usual, although it is not slow.
     pub has_long_delay: bool,
     pub base_latency: Duration,
@@ -57,13 +60,15 @@ impl SiteBacklog {
     /// `elapsed` is the time since the last call.
     pub(super) fn update_limit(&self, site: SiteState, elapsed: Duration) {
         let (mut throughput, read_count) = (self.throughput.lock(), self.read_count.swap(0, Relaxed));
-        let decay = (-elapsed.div_duration_f64(TARGET_QUEUE_DELAY + site.base_latency * 3 / 2)).exp();
+        let (target_delay, min_task_count) =
+            if site.may_have_link_queue { LINK_QUEUE_LIMITS } else { (TARGET_QUEUE_DELAY, MIN_TASK_COUNT) };
+        let decay = (-elapsed.div_duration_f64(target_delay + site.base_latency * 3 / 2)).exp();
         throughput.recent_read_count = throughput.recent_read_count * decay + f64::from(read_count);
         let has_queue = site.is_backlogged || site.has_long_delay;
         let deficit = (throughput.progress_deficit + elapsed).saturating_sub(MAX_READ_INTERVAL * read_count);
         throughput.progress_deficit = if has_queue { deficit.min(2 * MAX_PROGRESS_CREDIT) } else { Duration::ZERO };
         let is_delaying = has_queue && deficit < MAX_PROGRESS_CREDIT;
-        let max_task_count = MIN_TASK_COUNT + throughput.recent_read_count as u32;
+        let max_task_count = min_task_count + throughput.recent_read_count as u32;
         self.max_task_count.store(if site.is_backlogged && is_delaying { max_task_count } else { 0 }, Relaxed);
         self.is_delaying.store(is_delaying, Relaxed);
     }

@@ -375,7 +375,9 @@ impl<'a> Dispatcher<'a> {
                 u8::from(self.directory.ledger.get_local_catalog().sites.get(&site.id).is_none_or(|site| site.paused))
             }
             SiteFailure::Slow { .. } => u8::from(
-                self.context.max_site_silence.is_zero() && self.directory.get_queue_delay() < MAX_SLOW_SITE_QUEUE_DELAY,
+                self.context.max_site_silence.is_zero()
+                    && self.directory.get_queue_delay() < MAX_SLOW_SITE_QUEUE_DELAY
+                    && !self.table.get_group(&site.id).is_some_and(|group| group.health.is_backlogged()),
             ),
             _ => 1,
         }

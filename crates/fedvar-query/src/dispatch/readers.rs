@@ -135,8 +135,12 @@ impl ReaderTable {
     /// `elapsed` is the time since the last call. Returns whether a site is saturated.
     fn update_backlogs(&self, elapsed: Duration) -> bool {
         for ReaderGroup { load, health, .. } in self.groups.values() {
-            let (is_backlogged, has_long_delay) = (health.is_backlogged(), load.has_long_delay());
-            let state = SiteState { is_backlogged, has_long_delay, base_latency: load.get_base_latency() };
+            let state = SiteState {
+                is_backlogged: health.is_backlogged(),
+                may_have_link_queue: health.may_have_link_queue(),
+                has_long_delay: load.has_long_delay(),
+                base_latency: load.get_base_latency(),
+            };
             load.backlog.update_limit(state, elapsed);
         }
         self.groups.values().any(|group| group.load.backlog.get_max_task_count().is_some())

@@ -32,6 +32,7 @@ pub(crate) struct SiteHealth {
     is_open: AtomicBool,
     is_slow: AtomicBool,
     is_backlogged: AtomicBool,
+    may_have_link_queue: AtomicBool,
     /// Present while the site is down.
     outage: RwLock<Option<Outage>>,
 }
@@ -57,14 +58,18 @@ impl SiteHealth {
         self.is_open.load(Relaxed)
     }
 
-    /// Returns whether a reader finds the site slow, or none can read it. Its queue then shows no excess demand.
+    /// Returns whether a reader finds the site slow and none backlogged, or none can read it. Its queue then shows no excess demand.
     pub fn is_degraded(&self) -> bool {
         self.is_slow.load(Relaxed) || self.is_open()
     }
 
-    /// Returns whether the site is not degraded, and reads wait for its permits or its link at a reader.
+    /// Returns whether reads wait for the site's permits or its link at a reader.
     pub fn is_backlogged(&self) -> bool {
-        self.is_backlogged.load(Relaxed) && !self.is_degraded()
+        self.is_backlogged.load(Relaxed)
+    }
+
+    pub fn may_have_link_queue(&self) -> bool {
+        self.may_have_link_queue.load(Relaxed)
     }
 
     /// Returns whether the site is down, and has not denied the data that it confirmed `age` ago.
@@ -89,7 +94,10 @@ impl SiteHealth {
         let is_in_outage = conditions.iter().any(|(_, condition)| condition.is_in_outage);
         *self.outage.write() = is_in_outage.then_some(Outage { denial_age });
         self.is_open.store(is_open, Relaxed);
-        self.is_slow.store(conditions.iter().any(|(_, condition)| condition.is_slow), Relaxed);
-        self.is_backlogged.store(conditions.iter().any(|(_, condition)| condition.is_backlogged), Relaxed);
+        // A reader with few requests sees the queue that the others have on the link as slowness.
+        let is_backlogged = conditions.iter().any(|(_, condition)| condition.is_backlogged);
+        self.is_slow.store(!is_backlogged && conditions.iter().any(|(_, condition)| condition.is_slow), Relaxed);
+        self.is_backlogged.store(is_backlogged, Relaxed);
+        self.may_have_link_queue.store(conditions.iter().any(|(_, condition)| condition.may_have_link_queue), Relaxed);
     }
 }

@@ -7,22 +7,17 @@ use fedvar_protocol::file::PinnedObject;
 use tokio::time::Instant;
 
 use super::breaker::MIN_SUSPECT_COUNT;
+use super::slowness::{MIN_SLOW_LATENCY, Slowness};
 
 /// A response is overdue after this time plus [`OVERDUE_FACTOR`] times the site's median latency.
 const MIN_OVERDUE_TIME: Duration = Duration::from_millis(500);
 const OVERDUE_FACTOR: u32 = 4;
 /// The assumed median latency before the first response.
 const INITIAL_LATENCY: Duration = Duration::from_millis(250);
-/// A site is slow at this median latency, or at [`SLOWDOWN_FACTOR`] times its usual one and [`MIN_SLOW_LATENCY`].
-const SLOW_LATENCY: Duration = Duration::from_secs(1);
-const SLOWDOWN_FACTOR: u32 = 8;
-const MIN_SLOW_LATENCY: Duration = Duration::from_millis(400);
 /// A response is a straggler if it took this many times as long as that of a later request, and [`MIN_SLOW_LATENCY`].
 const STRAGGLER_FACTOR: u32 = 4;
 /// The most stragglers that count after the last start of a request. It is a quarter of the median's samples.
 const MAX_STRAGGLER_CREDIT: u32 = 8;
-/// The usual latency is the lowest median of this period.
-const USUAL_LATENCY_LIFETIME: Duration = Duration::from_secs(86_400);
 /// A backlog counts for this long after its last delayed read, so that a short gap in it admits no surge.
 const BACKLOG_LIFETIME: Duration = Duration::from_secs(3);
 /// So many probes take long enough for the readers to notice the recovery of a site that was down.
@@ -44,14 +39,12 @@ pub(crate) struct SiteHealth {
     pub reported_denial_time: Option<Instant>,
     /// By path, the registered objects whose reads have failed. A probe of one checks its version.
     pub failed_objects: BTreeMap<String, PinnedObject>,
-    median_latency: Option<Duration>,
+    pub(super) slowness: Slowness,
     /// The highest number of an answered request, and its latency.
     latest_answer: (u64, Duration),
     straggler_credit: u32,
-    /// The latest time at which an interactive read had waited long for a permit or for its body.
+    /// The latest time at which an interactive read had waited long for a permit or for the link.
     delayed_read_time: Option<Instant>,
-    /// With the time at which it was seen.
-    usual_latency: Option<(Duration, Instant)>,
     /// The failures since the last valid response, and the latest of them.
     failure_count: usize,
     pub last_error: Option<String>,
@@ -84,39 +77,34 @@ impl SiteHealth {
         self.straggler_credit.checked_sub(1).inspect(|credit| self.straggler_credit = *credit).is_some()
     }
 
-    pub fn record_median_latency(&mut self, median: Option<Duration>, now: Instant) {
-        self.median_latency = median;
-        if let Some(median) = median
-            && self.usual_latency.is_none_or(|(usual, time)| median < usual || now > time + USUAL_LATENCY_LIFETIME)
-        {
-            self.usual_latency = Some((median, now));
+    /// `median` includes `latency`.
+    pub fn record_latency(&mut self, latency: Duration, median: Option<Duration>, now: Instant) {
+        if self.slowness.may_have_link_queue(now) {
+            self.delayed_read_time = Some(now);
         }
+        self.slowness.record_latency(latency, median.unwrap_or(latency), now);
     }
 
-    /// Returns the median latency if the site is slow. It excludes the wait for a permit, so demand does not raise it.
+    /// Returns the median latency if the site is slow.
     pub fn get_slow_latency(&self) -> Option<Duration> {
-        self.median_latency.filter(|&median| self.is_slow_latency(median))
-    }
-
-    fn is_slow_latency(&self, latency: Duration) -> bool {
-        self.usual_latency
-            .is_some_and(|(usual, _)| latency >= (usual * SLOWDOWN_FACTOR).clamp(MIN_SLOW_LATENCY, SLOW_LATENCY))
+        self.slowness.get_slow_latency(Instant::now())
     }
 
     /// The latest response shows that a site has become slow before the median does.
     pub fn record_delayed_read(&mut self, now: Instant) {
-        if !self.is_slow_latency(self.latest_answer.1) {
+        if !self.slowness.is_raised(self.latest_answer.1) {
             self.delayed_read_time = Some(now);
         }
     }
 
     /// Returns whether the demand exceeds the permits or the link of a site that is not slow.
     pub fn is_backlogged(&self, now: Instant) -> bool {
-        self.delayed_read_time.is_some_and(|time| now < time + BACKLOG_LIFETIME) && self.get_slow_latency().is_none()
+        let has_delayed_read = self.delayed_read_time.is_some_and(|time| now < time + BACKLOG_LIFETIME);
+        self.slowness.may_have_link_queue(now) || (has_delayed_read && self.get_slow_latency().is_none())
     }
 
     pub fn get_overdue_time(&self) -> Duration {
-        MIN_OVERDUE_TIME + OVERDUE_FACTOR * self.median_latency.unwrap_or(INITIAL_LATENCY)
+        MIN_OVERDUE_TIME + OVERDUE_FACTOR * self.slowness.get_median_latency().unwrap_or(INITIAL_LATENCY)
     }
 
     pub fn set_candidacy(&mut self, is_candidate: bool) {

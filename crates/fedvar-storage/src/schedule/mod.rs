@@ -8,6 +8,7 @@ mod health;
 mod idle;
 mod latency;
 mod quota;
+mod slowness;
 mod window;
 
 use std::collections::BTreeMap;
@@ -283,6 +284,7 @@ impl Schedule {
         SiteCondition {
             is_failing,
             is_backlogged: !is_failing && self.health.is_backlogged(now),
+            may_have_link_queue: !is_failing && self.health.slowness.may_have_link_queue(now),
             is_open: self.breakers.is_site_open(state),
             is_slow: self.health.get_slow_latency().is_some(),
             is_in_outage: self.breakers.is_in_outage(None, state),
@@ -602,7 +604,9 @@ impl Schedule {
 
     pub fn expire_entries(&mut self, now: Instant) {
         self.withholdings.retain(|withholding| withholding.release_time > now);
-        self.breakers.advance_time(self.get_state(now));
+        let state = self.get_state(now);
+        self.breakers.advance_time(state);
+        self.health.slowness.record_silence(self.breakers.get_site_silence(state));
         self.active_counts_by_duration.retain(|_, count| *count > 0);
         self.idle_connections.close_expired(self.count_free_permits(), now);
     }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::tuning::StorageTuning;
 use fedvar_storage::{ReadContext, SiteReader, Storage};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
 use crate::model::{Action, ModelSite, build_model_site, start_load, time_read, time_reads};
@@ -61,7 +62,7 @@ async fn sample_backlog(action: Action, read_count: usize, context: ReadContext)
     let (_load, mut samples) = (start_load(&reader, read_count, 1, context), Vec::new());
     for _ in 0..80 {
         sleep(Duration::from_millis(100)).await;
-        samples.push(storage.list_site_conditions().values().any(|condition| condition.is_backlogged));
+        samples.push(get_condition(&storage).is_backlogged);
     }
     samples
 }
@@ -77,4 +78,40 @@ async fn site_is_backlogged_only_while_interactive_reads_wait_for_its_permits_or
     for latency_ms in [3_000, 60_000] {
         assert_eq!(sample_backlog(respond(latency_ms), 4000, INTERACTIVE).await[7..], [false; 73]);
     }
+}
+
+fn get_condition(storage: &Storage) -> SiteCondition {
+    storage.list_site_conditions().into_values().next().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_link_makes_a_site_backlogged_instead_of_slow() {
+    let site = ModelSite::with_latency(30);
+    site.0.lock().bytes_per_second = 1e6;
+    let (storage, reader) = open_reader(site);
+    time_reads(&reader, 100, 50, 10_000, INTERACTIVE).await;
+    for _ in 0..3 {
+        let load = start_load(&reader, 150, 10_000, INTERACTIVE);
+        sleep(Duration::from_secs(3)).await;
+        let condition = get_condition(&storage);
+        assert!(condition.is_backlogged && condition.may_have_link_queue && !condition.is_slow, "{condition:?}");
+        drop(load);
+        time_reads(&reader, 200, 50, 10_000, INTERACTIVE).await;
+        let condition = get_condition(&storage);
+        assert!(!condition.may_have_link_queue && !condition.is_slow, "{condition:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn site_whose_latency_rises_gradually_is_slow_once_that_has_lasted() {
+    let start_time = Instant::now();
+    let site = ModelSite::new(move || Action::Respond((start_time.elapsed() / 10).min(Duration::from_secs(1))));
+    let (storage, reader) = open_reader(site);
+    let sample_conditions = async {
+        sleep(Duration::from_secs(6)).await;
+        assert!(get_condition(&storage).may_have_link_queue);
+        sleep(Duration::from_secs(12)).await;
+        assert_eq!(get_condition(&storage), SiteCondition { is_slow: true, ..SiteCondition::default() });
+    };
+    tokio::join!(time_reads(&reader, 2000, 100, 1, INTERACTIVE), sample_conditions);
 }

@@ -1,0 +1,74 @@
+//! Tells a site that is slow from one whose link the readers themselves fill (journal/site-backlog.md).
+//!
+//! Both have a raised latency. A site that becomes slow is silent for about that long, whereas a full link never is.
+//! Without such a silence, the coordinators send fewer tasks. The site is slow if that does not lower its latency.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A latency is raised at this value, or at [`SLOWDOWN_FACTOR`] times the usual one and [`MIN_SLOW_LATENCY`].
+const SLOW_LATENCY: Duration = Duration::from_secs(1);
+const SLOWDOWN_FACTOR: u32 = 8;
+pub(super) const MIN_SLOW_LATENCY: Duration = Duration::from_millis(400);
+/// The usual latency is the lowest median of this period.
+const USUAL_LATENCY_LIFETIME: Duration = Duration::from_secs(86_400);
+/// A silence explains a median of this many times its length, because the fastest response ends it.
+const SILENCE_FACTOR: u32 = 3;
+/// A queue has drained after its latency and this time, in which the coordinators have lowered their limits.
+const TRIAL_DURATION: Duration = Duration::from_secs(4);
+/// The responses from a draining queue take longer and longer, so a median of this factor starts the trial again.
+const GROWTH_FACTOR: f64 = 1.5;
+
+#[derive(Default)]
+pub(super) struct Slowness {
+    median_latency: Option<Duration>,
+    /// With the time at which it was seen.
+    usual_latency: Option<(Duration, Instant)>,
+    /// Since the latency was last normal.
+    max_silence: Duration,
+    /// The median that no silence explains, and the time from which it counts as the site's own.
+    trial: Option<(Duration, Instant)>,
+}
+
+impl Slowness {
+    pub fn get_median_latency(&self) -> Option<Duration> {
+        self.median_latency
+    }
+
+    pub fn is_raised(&self, latency: Duration) -> bool {
+        let compute_threshold = |usual: Duration| (usual * SLOWDOWN_FACTOR).clamp(MIN_SLOW_LATENCY, SLOW_LATENCY);
+        self.usual_latency.is_some_and(|(usual, _)| latency >= compute_threshold(usual))
+    }
+
+    /// `silence` is the time for which the open requests have returned no data.
+    pub fn record_silence(&mut self, silence: Duration) {
+        self.max_silence = self.max_silence.max(silence);
+    }
+
+    /// `median` includes `latency`.
+    pub fn record_latency(&mut self, latency: Duration, median: Duration, now: Instant) {
+        self.median_latency = Some(median);
+        if self.usual_latency.is_none_or(|(usual, time)| median < usual || now > time + USUAL_LATENCY_LIFETIME) {
+            self.usual_latency = Some((median, now));
+        }
+        if !self.is_raised(median) && !self.is_raised(latency) {
+            self.max_silence = Duration::ZERO;
+        }
+        if !self.is_raised(median) || median <= SILENCE_FACTOR * self.max_silence {
+            self.trial = None;
+        } else if self.trial.is_none_or(|(earlier, _)| median > earlier.mul_f64(GROWTH_FACTOR)) {
+            self.trial = Some((median, now + median + TRIAL_DURATION));
+        }
+    }
+
+    /// Returns whether the latency is raised, and the readers' own requests can be the cause.
+    pub fn may_have_link_queue(&self, now: Instant) -> bool {
+        self.trial.is_some_and(|(_, end)| now < end)
+    }
+
+    /// Returns the median latency if the site is slow. It excludes the wait for a permit.
+    pub fn get_slow_latency(&self, now: Instant) -> Option<Duration> {
+        self.median_latency.filter(|&median| self.is_raised(median) && !self.may_have_link_queue(now))
+    }
+}
