@@ -18,6 +18,10 @@ const EAGER_QUANTILE: f64 = 0.77;
 const EAGER_REPEAT_FRACTION: f64 = 0.7;
 /// Permits are spare while there are more of them than interactive reads in this time.
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
+/// A query waits for its most distant sites, so from this median on, permits are also spare while half of them are free.
+const MIN_DISTANT_LATENCY: Duration = Duration::from_millis(100);
+/// So many hedges follow each other after the same delay, because a hedge stalls as often as a first attempt.
+const EVEN_HEDGE_COUNT: u32 = 3;
 /// With larger parts, a region waits several times longer than a variant (journal/site-scheduling.md).
 const CONGESTED_PART_SIZE: u64 = 160 << 10;
 
@@ -26,7 +30,14 @@ const MIN_DELAY: Duration = Duration::from_millis(25);
 
 const MIN_SAMPLE_COUNT: usize = 5;
 const MIN_BASE_SAMPLE_COUNT: usize = 16;
+/// The first responses to a burst are its fastest, so the base follows the mean of the median over this time.
+const BASE_SMOOTHING_TIME: Duration = Duration::from_secs(2);
 const BASE_LATENCY_LIFETIME: Duration = Duration::from_secs(600);
+
+/// The usual variation of the latency lets a request overtake one that has started up to this much earlier.
+const OVERTAKING_MARGIN: Duration = Duration::from_millis(100);
+/// No request is longer than 1 MiB.
+const SIZE_CLASS_COUNT: usize = 20;
 
 /// Hedges would congest a link again as soon as its queue has drained, so a congestion counts for this long.
 const CONGESTION_DURATION: Duration = Duration::from_secs(3);
@@ -51,17 +62,45 @@ pub(crate) struct HedgeSchedule {
 }
 
 impl HedgeSchedule {
-    /// Returns the time from a hedge that started at `age` to the next one.
-    pub fn compute_interval(self, age: Duration) -> Duration {
-        age.min(self.delay * 4).mul_f64(if self.is_eager { EAGER_REPEAT_FRACTION } else { 1.0 })
+    /// Returns the time from the latest of `hedge_count` hedges, which started at `age`, to the next one.
+    pub fn compute_interval(self, hedge_count: u32, age: Duration) -> Duration {
+        let interval = if hedge_count < EVEN_HEDGE_COUNT { self.delay } else { age.min(self.delay * 4) };
+        interval.mul_f64(if self.is_eager { EAGER_REPEAT_FRACTION } else { 1.0 })
     }
+}
+
+#[derive(Clone, Copy)]
+struct SmoothedMedian {
+    median: Duration,
+    first_time: Instant,
+    update_time: Instant,
+}
+
+impl SmoothedMedian {
+    /// Returns the mean once it covers [`BASE_SMOOTHING_TIME`].
+    fn add_median(&mut self, median: Duration, now: Instant) -> Option<Duration> {
+        let (elapsed, age) = (now - std::mem::replace(&mut self.update_time, now), now - self.first_time);
+        if !elapsed.is_zero() {
+            let weight = elapsed.div_duration_f64(age.min(BASE_SMOOTHING_TIME)).min(1.0);
+            self.median = self.median.mul_f64(1.0 - weight) + median.mul_f64(weight);
+        }
+        (age >= BASE_SMOOTHING_TIME).then_some(self.median)
+    }
+}
+
+fn get_size_class(size: u64) -> usize {
+    (size.max(1).ilog2() as usize).min(SIZE_CLASS_COUNT - 1)
 }
 
 pub(crate) struct Hedging {
     tuning: StorageTuning,
     /// Times to the response head, for interactive and for bulk reads.
     latencies: [LatencyWindow<256>; 2],
-    /// The lowest recent median of either class, and when it was seen.
+    /// By class.
+    smoothed_medians: [Option<SmoothedMedian>; 2],
+    /// By the bits of the size, the start and the size of the latest request that has been answered.
+    answered_requests: [Option<(Instant, u64)>; SIZE_CLASS_COUNT],
+    /// The lowest recent smoothed median of either class, and when it was seen.
     base_latency: Option<(Duration, Instant)>,
     last_congestion_time: Option<Instant>,
     token_count: f64,
@@ -75,6 +114,8 @@ impl Hedging {
         Self {
             tuning,
             latencies: Default::default(),
+            smoothed_medians: [None; 2],
+            answered_requests: [None; SIZE_CLASS_COUNT],
             base_latency: None,
             last_congestion_time: None,
             token_count: INITIAL_TOKEN_COUNT,
@@ -83,10 +124,16 @@ impl Hedging {
         }
     }
 
-    pub fn record_latency(&mut self, class: WorkClass, latency: Duration) {
-        let (latencies, now) = (&mut self.latencies[usize::from(class != WorkClass::Interactive)], Instant::now());
+    /// `latency` ends with the head of the response to a request for `size` bytes.
+    pub fn record_latency(&mut self, class: WorkClass, size: u64, start_time: Instant, latency: Duration) {
+        let answered_request = &mut self.answered_requests[get_size_class(size)];
+        *answered_request = Some((start_time, size)).max(*answered_request);
+        let (index, now) = (usize::from(class != WorkClass::Interactive), Instant::now());
+        let latencies = &mut self.latencies[index];
         latencies.record_sample(latency);
         if let Some(median) = latencies.get_quantile(0.5).filter(|_| latencies.len() >= MIN_BASE_SAMPLE_COUNT)
+            && let initial = (SmoothedMedian { median, first_time: now, update_time: now })
+            && let Some(median) = self.smoothed_medians[index].get_or_insert(initial).add_median(median, now)
             && self.base_latency.is_none_or(|(base, time)| median < base || now > time + BASE_LATENCY_LIFETIME)
         {
             self.base_latency = Some((median, now));
@@ -99,6 +146,12 @@ impl Hedging {
         }
     }
 
+    /// Returns whether the site has answered a later request of at least `size`, so that no queue explains the wait.
+    pub fn is_overtaken(&self, size: u64, start_time: Instant) -> bool {
+        let mut requests = self.answered_requests[get_size_class(size)..].iter().flatten();
+        requests.any(|&(time, answered_size)| time > start_time + OVERTAKING_MARGIN && answered_size >= size)
+    }
+
     /// Returns the samples of `class`, or of the other class while it has too few.
     pub fn get_latencies(&self, class: WorkClass) -> &LatencyWindow<256> {
         let index = usize::from(class != WorkClass::Interactive);
@@ -106,10 +159,13 @@ impl Hedging {
         if own.len() >= MIN_SAMPLE_COUNT.min(other.len()) { own } else { other }
     }
 
-    /// Adds a first attempt to the budget of a reader with `permit_count`. Returns `None` if hedging is off.
-    pub fn start_read(&mut self, class: WorkClass, permit_count: usize) -> Option<HedgeSchedule> {
+    /// Adds a first attempt to the budget of a reader with `free_count` of its `permit_count`. Returns `None` if hedging is off.
+    pub fn start_read(&mut self, class: WorkClass, permit_count: usize, free_count: usize) -> Option<HedgeSchedule> {
         self.add_tokens(TOKENS_PER_READ);
-        let has_spare_permits = class == WorkClass::Interactive && self.count_read() < permit_count;
+        let has_spare_permits = class == WorkClass::Interactive
+            && (self.count_read() < permit_count
+                || (2 * free_count >= permit_count
+                    && self.get_latencies(class).get_quantile(0.5) >= Some(MIN_DISTANT_LATENCY)));
         let is_eager = has_spare_permits && self.tuning.hedging == HedgingPolicy::Adaptive && !self.is_congested();
         let delay = match self.tuning.hedging {
             HedgingPolicy::Off => return None,

@@ -114,7 +114,7 @@ impl Round {
         }
     }
 
-    /// With the site's hedge delay `d`, hedges start at `d`, `2d`, `4d` and `8d`. Bulk reads omit the
+    /// With the site's hedge delay `d`, hedges start at `d`, `2d`, `3d` and `6d`. Bulk reads omit the
     /// first, because they need protection only from stalls. While permits are spare, they start sooner.
     async fn run_attempts<T>(
         self: &Arc<Self>,
@@ -126,11 +126,15 @@ impl Round {
             state.permits.acquire_permit(self.context, size, Some(self.request.clone())).await?;
         has_permit.store(true, Relaxed);
         let (class, start_time) = (self.context.class, permit.start.time);
-        let permit_count = state.permits.lock_schedule().permit_count;
-        let schedule = state.hedging.lock().start_read(class, permit_count);
+        let (permit_count, free_count) = {
+            let schedule = state.permits.lock_schedule();
+            (schedule.permit_count, schedule.count_free_permits())
+        };
+        let schedule = state.hedging.lock().start_read(class, permit_count, free_count);
         let delay = schedule.map_or(Duration::ZERO, |schedule| schedule.delay);
         let mut hedge_age = if class == WorkClass::Interactive { delay } else { delay * 2 };
         let (mut hedge_count, mut window_check_time) = (0, start_time + WINDOW_CHECK_INTERVAL);
+        let mut latest_start_time = start_time;
         let mut open = OpenAttempts { permits: &state.permits, attempts: vec![self.start_attempt(permit)] };
         let mut pending_hedge = None::<BoxFuture<'_, Option<Permit>>>;
         loop {
@@ -152,9 +156,9 @@ impl Round {
                 Some(permit) = OptionFuture::from(pending_hedge.as_mut()) => {
                     pending_hedge = None;
                     let age = start_time.elapsed().max(hedge_age);
-                    hedge_age = age + schedule.filter(|_| Option::is_some(&permit)).map_or(delay, |schedule| schedule.compute_interval(age));
+                    hedge_age = age + schedule.filter(|_| Option::is_some(&permit)).map_or(delay, |schedule| schedule.compute_interval(hedge_count + 1, age));
                     if let Some(permit) = permit {
-                        hedge_count += 1;
+                        (hedge_count, latest_start_time) = (hedge_count + 1, permit.start.time);
                         state.metrics.hedges.inc();
                         open.attempts.push(self.start_attempt(permit));
                     }
@@ -163,7 +167,7 @@ impl Round {
                     if schedule.is_some() && hedge_count < MAX_HEDGE_COUNT && pending_hedge.is_none() =>
                 {
                     let body_stall = MIN_BODY_STALL.max(delay * 4);
-                    pending_hedge = Some(self.acquire_hedge_permit(hedge_age == delay, body_stall).boxed());
+                    pending_hedge = Some(self.acquire_hedge_permit(hedge_age == delay, body_stall, latest_start_time).boxed());
                 }
                 () = sleep_until(window_check_time), if window_charge.is_some() => {
                     window_check_time = Instant::now() + WINDOW_CHECK_INTERVAL;
@@ -175,13 +179,26 @@ impl Round {
 
     /// Only a late hedge of an interactive read waits for a permit. Otherwise a saturated site would
     /// have no protection from stalls.
-    async fn acquire_hedge_permit(&self, is_early: bool, body_stall: Duration) -> Option<Permit> {
+    async fn acquire_hedge_permit(
+        &self,
+        is_early: bool,
+        body_stall: Duration,
+        latest_start_time: Instant,
+    ) -> Option<Permit> {
         if self.progress.response_time.lock().is_some_and(|time| Instant::now() < time + body_stall)
             || !self.state.permits.lock_schedule().allows_hedge(&self.request.path, Instant::now())
         {
             return None;
         }
         let (permits, class, size) = (&self.state.permits, self.context.class, self.target.get_max_body_size());
+        // On a full link the largest reads are the slowest, and repeating them would take most of it.
+        let is_backlogged = {
+            let schedule = permits.lock_schedule();
+            schedule.active_count > MAX_HEDGE_COUNT as usize && schedule.health.is_backlogged(Instant::now())
+        };
+        if is_backlogged && !self.state.hedging.lock().is_overtaken(size, latest_start_time) {
+            return None;
+        }
         let can_wait = !is_early
             && class == WorkClass::Interactive
             && permits.lock_schedule().permit_count >= MIN_WAITING_PERMIT_COUNT;
@@ -205,7 +222,8 @@ impl Round {
             let response = state.dialer.run_attempt(&round.endpoint, &round.target, permit, &round.progress).await?;
             if response.head.status.is_success() {
                 let latency = response.head_time - start_time;
-                state.hedging.lock().record_latency(round.context.class, latency);
+                let size = round.target.get_max_body_size();
+                state.hedging.lock().record_latency(round.context.class, size, start_time, latency);
                 state.metrics.latency.observe(latency.as_secs_f64());
                 state.metrics.bytes.inc_by(response.body.as_ref().map_or(0, |body| body.len() as u64));
             }

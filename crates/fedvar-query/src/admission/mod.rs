@@ -9,6 +9,7 @@ mod pacing;
 mod planning;
 mod retry;
 mod rounds;
+mod scans;
 mod window;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,6 +29,7 @@ use self::delay::StandingDelay;
 use self::load::{ReadLoad, ReadRequest};
 use self::pacing::{Pacer, Ticket, estimate_cost};
 pub(crate) use self::planning::{PlanSize, PlanningPermit, PlanningQueues};
+use self::scans::{ScanPacer, estimate_scan_cost};
 pub(crate) use self::window::Slot;
 use self::window::{Delays, SlotRequest, Window};
 use crate::QueryError;
@@ -58,6 +60,8 @@ const MAX_LIGHT_QUERY_COUNT: u64 = 16;
 const TARGET_THREAD_DELAY: Duration = Duration::from_millis(8);
 /// The same for the read window and [`ReaderDirectory::get_read_delay`].
 const TARGET_READ_DELAY: Duration = Duration::from_millis(200);
+/// Scans yield above this many times [`TARGET_THREAD_DELAY`].
+const SCAN_THREAD_DELAY_RATIO: f64 = 2.0;
 /// A query that is expected to be cached starts until the read window holds this many times its size. It needs a
 /// limit, because the expectation is often wrong in a cold start.
 const CACHED_SIZE_FACTOR: u64 = 2;
@@ -81,6 +85,7 @@ struct UserUsage {
     /// Half of the row buffers.
     row_buffers: Arc<Semaphore>,
     result_memory: Arc<Semaphore>,
+    scan_turn: Arc<AsyncMutex<()>>,
 }
 
 impl UserUsage {
@@ -90,6 +95,7 @@ impl UserUsage {
             uncached_count: 0,
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS / 2)),
             result_memory: Arc::new(Semaphore::new(USER_RESULT_UNITS)),
+            scan_turn: Arc::default(),
         }
     }
 }
@@ -127,6 +133,7 @@ pub(crate) struct Admission {
     read_window: Arc<Window>,
     commit_delay: Mutex<StandingDelay>,
     pacer: Arc<Pacer>,
+    scan_pacer: ScanPacer,
     row_buffers: Arc<Semaphore>,
     result_memory: Semaphore,
     merge_memory: Semaphore,
@@ -156,6 +163,8 @@ pub(crate) struct AdmissionPermit {
     is_paced: bool,
     ticket: Mutex<Option<Ticket>>,
     turn_time: OnceLock<Instant>,
+    /// The cost of a paced scan, and its user's turn.
+    scan_turn: Option<(u64, Arc<AsyncMutex<()>>)>,
 }
 
 /// One execution's part of [`RESULT_UNITS`], which it returns on drop.
@@ -229,6 +238,7 @@ impl Admission {
             read_window: Window::new(core_count, read_window_gauge),
             commit_delay: Mutex::new(StandingDelay::new()),
             pacer: Pacer::new(),
+            scan_pacer: ScanPacer::new(),
             delay_gauge,
             read_delay_gauge,
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS)),
@@ -254,6 +264,13 @@ impl Admission {
             total: read.max(QUEUES_PER_QUERY * thread),
             is_own_load: read > MAX_SLOW_SITE_READ_DELAY,
         }
+    }
+
+    /// Returns whether interactive queries wait for threads, reads or a site, so that further scans would delay them.
+    fn is_overloaded(&self, directory: &ReaderDirectory) -> bool {
+        self.measure_delays(directory).target_ratio > SCAN_THREAD_DELAY_RATIO
+            || directory.get_read_delay() > TARGET_READ_DELAY / 2
+            || directory.has_long_backlog()
     }
 
     /// Delays or refuses a query of `user` before it has cost anything.
@@ -305,6 +322,9 @@ impl Admission {
         let unit_count =
             (plan.estimate_task_memory() + row_size).div_ceil(UNIT_SIZE).clamp(min_unit_count, max_unit_count / 2);
         let is_uncached = is_interactive && !directory.cached_windows.is_cached(plan);
+        if is_interactive {
+            self.scan_pacer.record_interactive_query();
+        }
         let usage = &mut *self.usage.lock();
         usage.check_memory(user, class, unit_count).map_err(create_busy_error)?;
         let ticket = self.pacer.add_query(user, plan, estimate_cost(plan, is_uncached)).map_err(create_busy_error)?;
@@ -328,6 +348,7 @@ impl Admission {
             is_paced: ticket.is_some(),
             ticket: Mutex::new(ticket),
             turn_time: OnceLock::new(),
+            scan_turn: estimate_scan_cost(plan).map(|cost| (cost, own.scan_turn.clone())),
         })
     }
 }
@@ -395,12 +416,20 @@ impl AdmissionPermit {
         drop(self.read_slot.lock().await);
     }
 
-    /// Returns at once, unless the query is one of a heavy user while a light one is active.
-    pub async fn wait_for_turn(&self) {
+    /// Returns at once, unless the query is a wide scan, or one of a heavy user while a light one is active.
+    ///
+    /// It returns within half of `timeout`.
+    pub async fn wait_for_turn(&self, timeout: Duration, directory: &ReaderDirectory) {
+        let deadline = self.scan_turn.as_ref().map(|_| Instant::now() + timeout / 2);
         let ticket = self.ticket.lock().take();
         if let Some(ticket) = ticket {
             Box::pin(ticket.wait_for_turn()).await;
             self.turn_time.get_or_init(Instant::now);
+        }
+        if let Some(((cost, user_turn), deadline)) = self.scan_turn.as_ref().zip(deadline) {
+            let turn =
+                self.admission.scan_pacer.wait_for_turn(*cost, user_turn, || self.admission.is_overloaded(directory));
+            let _ = Box::pin(tokio::time::timeout_at(deadline, turn)).await;
         }
     }
 

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 
 /// The time for which the tasks of a saturated site wait. It keeps the site busy although their sizes differ widely.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// Queries differ widely in their cost, so the limit does not fall below that for the mean rate of this time.
+const MEAN_RATE_DURATION: Duration = Duration::from_secs(4);
 /// Added to the limit, so that it can grow from 0, and the coordinators converge to equal shares.
 const MIN_TASK_COUNT: u32 = 8;
 /// Replace those two while the queue raises the site's response time. They bring that below the least of a slow site.
@@ -26,6 +28,8 @@ const MAX_PROGRESS_CREDIT: Duration = Duration::from_secs(6);
 struct Throughput {
     /// The tasks that have read the site, each with a weight that decays in the target time.
     recent_read_count: f64,
+    /// The same with [`MEAN_RATE_DURATION`].
+    lasting_read_count: f64,
     /// Grows with the time, and falls by [`MAX_READ_INTERVAL`] with each read.
     progress_deficit: Duration,
 }
@@ -62,13 +66,18 @@ impl SiteBacklog {
         let (mut throughput, read_count) = (self.throughput.lock(), self.read_count.swap(0, Relaxed));
         let (target_delay, min_task_count) =
             if site.may_have_link_queue { LINK_QUEUE_LIMITS } else { (TARGET_QUEUE_DELAY, MIN_TASK_COUNT) };
-        let decay = (-elapsed.div_duration_f64(target_delay + site.base_latency * 3 / 2)).exp();
-        throughput.recent_read_count = throughput.recent_read_count * decay + f64::from(read_count);
+        let target_latency = target_delay + site.base_latency * 3 / 2;
+        let add_reads =
+            |count: f64, duration| count * (-elapsed.div_duration_f64(duration)).exp() + f64::from(read_count);
+        throughput.recent_read_count = add_reads(throughput.recent_read_count, target_latency);
+        throughput.lasting_read_count = add_reads(throughput.lasting_read_count, MEAN_RATE_DURATION);
+        let mean_read_count =
+            throughput.lasting_read_count * target_latency.div_duration_f64(MEAN_RATE_DURATION).min(1.0);
         let has_queue = site.is_backlogged || site.has_long_delay;
         let deficit = (throughput.progress_deficit + elapsed).saturating_sub(MAX_READ_INTERVAL * read_count);
         throughput.progress_deficit = if has_queue { deficit.min(2 * MAX_PROGRESS_CREDIT) } else { Duration::ZERO };
         let is_delaying = has_queue && deficit < MAX_PROGRESS_CREDIT;
-        let max_task_count = min_task_count + throughput.recent_read_count as u32;
+        let max_task_count = min_task_count + throughput.recent_read_count.max(mean_read_count) as u32;
         self.max_task_count.store(if site.is_backlogged && is_delaying { max_task_count } else { 0 }, Relaxed);
         self.is_delaying.store(is_delaying, Relaxed);
     }
@@ -80,6 +89,11 @@ impl SiteBacklog {
     /// Returns `None` unless the site is saturated.
     pub fn get_max_task_count(&self) -> Option<u32> {
         Some(self.max_task_count.load(Relaxed)).filter(|&count| count > 0)
+    }
+
+    /// Returns whether the site is saturated, and has over half of the open tasks that it may have.
+    pub(super) fn is_long(&self) -> bool {
+        self.get_max_task_count().is_some_and(|count| 2 * self.count_open_tasks() > count)
     }
 
     /// Returns whether the site's tasks wait in a queue that advances.

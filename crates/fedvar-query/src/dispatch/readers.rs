@@ -256,6 +256,12 @@ impl ReaderDirectory {
         plan.sites.iter().filter_map(find_saturation).collect()
     }
 
+    /// Returns whether a saturated site has half of the open tasks that it may have.
+    pub fn has_long_backlog(&self) -> bool {
+        self.has_saturated_site.load(Relaxed)
+            && self.get_table().groups.values().any(|group| group.load.backlog.is_long())
+    }
+
     /// Returns whether the service's own load explains why tasks of `site` have not ended.
     pub fn is_delayed_by_load(&self, site: &str) -> bool {
         let is_overloaded =

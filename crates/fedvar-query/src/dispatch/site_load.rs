@@ -117,10 +117,10 @@ impl SiteLoad {
         }
     }
 
-    /// Returns whether a task of this age gets a hedge, and if so pays for it.
+    /// Returns whether a task of this age gets a hedge, and if so pays for it. It would only lengthen a backlog.
     pub fn take_hedge(&self, age: Duration) -> bool {
         let delay = 4 * Duration::from_micros(self.mean_latency_us.load(Relaxed).into());
         let pay = |credit| (credit >= HEDGE_COST).then_some(credit - HEDGE_COST);
-        age >= delay && self.credit.fetch_update(Relaxed, Relaxed, pay).is_ok()
+        age >= delay && !self.backlog.is_long() && self.credit.fetch_update(Relaxed, Relaxed, pay).is_ok()
     }
 }

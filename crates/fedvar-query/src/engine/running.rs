@@ -307,7 +307,7 @@ impl QueryEngine {
                 None => Duration::ZERO,
             },
         };
-        query.permit.wait_for_turn().await;
+        query.permit.wait_for_turn(timeout, &self.0.directory).await;
         let (directory, mut earlier_results) = (&self.0.directory, None);
         loop {
             if progress.plan.is_outline() {

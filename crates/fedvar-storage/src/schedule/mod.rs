@@ -637,7 +637,7 @@ impl Schedule {
         self.count_busy_permits() + reserve_count < self.permit_count
     }
 
-    fn count_free_permits(&self) -> usize {
+    pub fn count_free_permits(&self) -> usize {
         self.permit_count.saturating_sub(self.count_busy_permits())
     }
 
