@@ -490,21 +490,23 @@ impl Strata {
             return vec![people.count_samples() as u32];
         }
         let mut person_counts = vec![0; self.person_counts.len()];
-        self.visit_strata_of(people, |_, stratum| person_counts[stratum as usize] += 1);
+        self.visit_strata_of(people, |stratum| {
+            if let Some(count) = person_counts.get_mut(stratum as usize) {
+                *count += 1;
+            }
+        });
         person_counts
     }
 
-    /// Visits each of `people` who is in a stratum, with that stratum, in ascending order.
-    pub(crate) fn visit_strata_of(&self, people: &SampleSet, mut visit: impl FnMut(u32, u32)) {
+    /// Visits the stratum, or [`NO_STRATUM`], of each of `people` in ascending order.
+    pub(crate) fn visit_strata_of(&self, people: &SampleSet, mut visit: impl FnMut(u32)) {
         let (mut runs, mut stratum, mut run_end) = (self.definition.runs.iter(), NO_STRATUM, 0u32);
         people.as_members().for_each(|person| {
             while person >= run_end {
                 let &(next_stratum, length) = runs.next().unwrap_or(&(NO_STRATUM, u32::MAX));
                 (stratum, run_end) = (next_stratum, run_end.saturating_add(length));
             }
-            if stratum != NO_STRATUM {
-                visit(person, stratum);
-            }
+            visit(stratum);
         });
     }
 
@@ -536,6 +538,10 @@ impl Group {
     /// A line without GT is no evidence if its file has one of the `withdrawn` people.
     pub fn with_withdrawn(self, withdrawn: Option<Arc<Self>>) -> Self {
         Self { withdrawn, ..self }
+    }
+
+    pub fn get_people(&self) -> &SampleSet {
+        &self.people
     }
 
     pub fn contains(&self, person: u32) -> bool {

@@ -106,7 +106,7 @@ impl WorkerMetrics {
         let masked_pages = Counter::default();
         registry.register(
             "masked_pages",
-            "Calls pages from which withdrawn people were subtracted",
+            "Pages whose withdrawn people were separated from the others",
             masked_pages.clone(),
         );
         let pending_tasks = register_series(registry, ("pending_tasks", "Tasks in progress"), "class", CLASS_NAMES);

@@ -13,6 +13,7 @@ mod row_packer;
 mod rows;
 mod segments;
 mod table;
+mod withdrawals;
 mod witness;
 
 use std::ops::ControlFlow;

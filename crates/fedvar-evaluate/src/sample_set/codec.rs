@@ -100,55 +100,77 @@ impl SetDecoder {
     }
 }
 
-/// Finds the members of encoded sets that are in a mask with few people.
+/// Finds the members of encoded sets that are in a mask with few people. It numbers them by their *rank* in the mask.
 pub(crate) struct SetFilter<'a> {
     mask: &'a SampleSet,
     sample_count: u32,
-    /// The index and the bits of each word of `mask` that is not 0.
-    words: Vec<(usize, u64)>,
+    /// For each word of `mask`, the rank of its first member.
+    first_ranks: Vec<u32>,
+    /// The indexes of the words of `mask` that are not 0.
+    word_indexes: Vec<usize>,
     decoder: SetDecoder,
 }
 
 impl<'a> SetFilter<'a> {
     pub fn new(mask: &'a SampleSet, sample_count: u32) -> Self {
-        let words = mask.0.iter().copied().enumerate().filter(|&(_, word)| word != 0).collect();
-        Self { mask, sample_count, words, decoder: SetDecoder::default() }
+        let (mut first_ranks, mut word_indexes, mut rank) = (Vec::with_capacity(mask.0.len()), Vec::new(), 0);
+        for (index, &word) in mask.0.iter().enumerate() {
+            first_ranks.push(rank);
+            if word != 0 {
+                word_indexes.push(index);
+                rank += word.count_ones();
+            }
+        }
+        Self { mask, sample_count, first_ranks, word_indexes, decoder: SetDecoder::default() }
     }
 
-    /// Appends those of the set at the start of `input` in ascending order, and advances past it. Returns `None` if it
-    /// is malformed.
     #[inline]
-    pub fn append_members(&mut self, input: &mut &[u8], members: &mut Vec<u32>) -> Option<()> {
-        let mut set = *input;
+    pub fn find_rank(&self, number: u32) -> Option<u32> {
+        let (index, bit) = (number as usize / 64, 1 << (number % 64));
+        let word = self.mask.0.get(index).filter(|&word| word & bit != 0)?;
+        Some(self.first_ranks[index] + (word & (bit - 1)).count_ones())
+    }
+
+    /// Appends the ascending ranks in the set at the start of `input`, and advances past it. Returns `None` if it is
+    /// malformed.
+    #[inline]
+    pub fn append_ranks(&mut self, input: &mut &[u8], ranks: &mut Vec<u32>) -> Option<()> {
+        let (mut set, start) = (*input, ranks.len());
         match read_byte_string(input)?.split_first()? {
-            (&SPARSE_TAG, gaps) => {
-                // As in `insert_gaps`, no load waits for a length.
-                let (mut number, mut shift) = (0u64, 0);
-                for &byte in gaps {
-                    let is_last = u64::from(byte < 0x80);
-                    number = number.wrapping_add(u64::from(byte & 0x7f).wrapping_shl(shift));
-                    if self.mask.0.get((number / 64) as usize).is_some_and(|word| word >> (number % 64) & is_last != 0)
-                    {
-                        members.push(number as u32);
-                    }
-                    (number, shift) = (number.wrapping_add(is_last), shift.wrapping_add(7) * u32::from(byte >> 7));
-                }
-                (shift == 0 && number <= self.sample_count.into()).then_some(())?;
-            }
+            (&SPARSE_TAG, gaps) => filter_gaps(gaps, self.sample_count, &self.mask.0, ranks)?,
             (&DENSE_TAG, bitmap) => {
                 let (words, []) = bitmap.as_chunks::<8>() else { return None };
-                for &(index, mask) in &self.words {
+                for &index in &self.word_indexes {
                     let word = words.get(index).map_or(0, |&word| u64::from_le_bytes(word));
-                    for_each_set_bit(&[word & mask], |bit| members.push(64 * index as u32 + bit));
+                    for_each_set_bit(&[word & self.mask.0[index]], |bit| ranks.push(64 * index as u32 + bit));
                 }
             }
             _ => self
                 .decoder
                 .decode_set(&mut set, self.sample_count)?
-                .for_each_in(self.mask, |number| members.push(number)),
+                .for_each_in(self.mask, |number| ranks.push(number)),
+        }
+        for number in &mut ranks[start..] {
+            *number = self.find_rank(*number)?;
         }
         Some(())
     }
+}
+
+/// Appends the numbers that [`read_gaps`] would visit and that are in `mask`. As in [`insert_gaps`], no load waits for a
+/// length.
+#[inline]
+fn filter_gaps(gaps: &[u8], end_number: u32, mask: &[u64], numbers: &mut Vec<u32>) -> Option<()> {
+    let (mut number, mut shift) = (0u64, 0u32);
+    for &byte in gaps {
+        number = number.wrapping_add(u64::from(byte & 0x7f).wrapping_shl(shift));
+        let is_last = u64::from(byte < 0x80);
+        if mask.get((number / 64) as usize).is_some_and(|word| word >> (number % 64) & is_last != 0) {
+            numbers.push(number as u32);
+        }
+        (number, shift) = (number.wrapping_add(is_last), shift.wrapping_add(7) & (byte.cast_signed() >> 7) as u32);
+    }
+    (shift == 0 && number <= end_number.into()).then_some(())
 }
 
 /// Appends what [`SampleSet::encode`] does for the ascending, distinct `numbers`.

@@ -78,19 +78,26 @@ impl Dosages {
 
     /// Returns `None` unless `content` is a vector of `number_count` sums.
     pub fn decode(content: &[u8], number_count: u32) -> Option<Self> {
+        Self::decode_people(content, number_count, 0..number_count)
+    }
+
+    /// Does [`Self::decode`] for only the sums of `people`. A number from `number_count` on gets the sum 0.
+    pub(super) fn decode_people(content: &[u8], number_count: u32, people: impl Iterator<Item = u32>) -> Option<Self> {
         let mut reader = ByteReader(content);
         let (uncounted_row_count, minimum) = (reader.read_u64()?, reader.read_u32()?);
         let bit_width = u32::from(reader.read_u8()?);
         if bit_width > 32 || content.len() != compute_dosages_size(number_count, bit_width) {
             return None;
         }
-        let (bytes, mask) = ([reader.0, &[0; 8]].concat(), (1 << bit_width) - 1);
-        let read_sum = |index: usize| {
-            let bit_offset = index * bit_width as usize;
-            let bits = u64::from_le_bytes(*bytes[bit_offset / 8..].first_chunk().expect("the bytes are padded"));
+        let (bytes, mask) = (reader.0, (1 << bit_width) - 1);
+        let read_sum = |person: u32| {
+            let bit_offset = person as usize * bit_width as usize;
+            let bytes = &bytes[bit_offset / 8..];
+            let read_last_bytes = || bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+            let bits = bytes.first_chunk().copied().map_or_else(read_last_bytes, u64::from_le_bytes);
             minimum.wrapping_add((bits >> (bit_offset % 8) & mask) as u32)
         };
-        let sums = (0..number_count as usize).map(read_sum).collect();
+        let sums = people.map(|person| if person < number_count { read_sum(person) } else { 0 }).collect();
         Some(Self { sums, uncounted_row_count })
     }
 }

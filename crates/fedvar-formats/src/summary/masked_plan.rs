@@ -64,14 +64,15 @@ impl MaskedPlan {
     }
 
     /// Answers the planned `operation`, or returns `None` if it needs sets of people. `pages[n]` holds the verified bytes
-    /// of `reads[n]`. `keep_page` gets the interval and the content of each new masked page.
+    /// of `reads[n]`. `keep_pages` gets each Calls page that was read, its masked page, and its withdrawn page for
+    /// [`super::WithdrawnCount`].
     pub fn answer(
         &self,
         contig: &PagedContig,
         evaluator: &Evaluator<'_>,
         operation: &Operation,
         pages: &[Bytes],
-        mut keep_page: impl FnMut(Interval, &Bytes),
+        mut keep_pages: impl FnMut(&Page, Bytes, Bytes),
     ) -> Result<Option<TaskAnswer>> {
         let withdrawn = evaluator.select_withdrawn_people().expect("the plan is for this evaluator");
         let open_block = |Page { interval, location }: &Page, detail| {
@@ -89,9 +90,9 @@ impl MaskedPlan {
             let counts = &counts[counts.partition_point(|block| block.interval.end < page.interval.start)..];
             let counts = &counts[..counts.partition_point(|block| block.interval.start <= page.interval.end)];
             let masker = masker.get_or_insert_with(|| BlockMasker::new(evaluator.strata, withdrawn));
-            let block =
+            let [block, carriers] =
                 masker.mask_block(&open_block(page, Detail::Calls), counts).map_err(describe_invalid_summary)?;
-            keep_page(block.interval, &block.content);
+            keep_pages(page, block.content.clone(), carriers.content);
             blocks.push(block);
         }
         let evaluator = Evaluator { strata: &evaluator.strata.remove_people(withdrawn), groups: None, ..*evaluator };

@@ -20,6 +20,7 @@ mod source;
 mod table;
 mod version_3;
 mod version_4;
+mod withdrawn_pages;
 mod writer;
 
 pub use self::answer::PlanOutcome;
@@ -41,4 +42,5 @@ pub use self::source::{
     list_sampled_ranges,
 };
 pub use self::version_3::{Version3File, decode_version_3_files};
+pub use self::withdrawn_pages::WithdrawnCount;
 pub use self::writer::{SummaryMetadata, SummaryWriter};

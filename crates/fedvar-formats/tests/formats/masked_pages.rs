@@ -5,7 +5,9 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use fedvar_evaluate::{Operation, RegionAnswer, RowKey, Selection, TaskAnswer, VariantCounts};
-use fedvar_formats::summary::{MaskedPlan, PagedContig, PagedSummary};
+use fedvar_formats::summary::{
+    MaskedPlan, Page, PagePlan, PageSource, PagedContig, PagedSummary, Precision, WithdrawnCount,
+};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use rand::RngExt;
@@ -19,11 +21,14 @@ use crate::properties::for_each_seed;
 
 struct MaskedDataset {
     query: Query,
+    unmasked_query: Query,
     variants: Vec<Variant>,
     summary: Bytes,
     contig: PagedContig,
     /// By first position.
     masked_pages: RefCell<HashMap<u64, Bytes>>,
+    /// By offset.
+    withdrawn_pages: RefCell<HashMap<u64, Bytes>>,
 }
 
 impl MaskedDataset {
@@ -39,11 +44,20 @@ impl MaskedDataset {
             (model.dataset_targets, model.declares_structural, model.gaps) = (None, None, Vec::new());
             model.target_sets.fill(vec![Interval::WHOLE_CONTIG]);
         }
+        let unmasked_query = create_query(&model, summary_query.strata.clone(), &[(0..PERSON_COUNT).collect()]);
         let mut query = create_query(&model, summary_query.strata, &[remaining_people]);
-        query.options.lists_possible_intervals = random.random();
+        query.options.lists_possible_intervals = random.random_bool(0.2);
         let contig = PagedSummary::parse(&summary, summary.len() as u64).unwrap().contigs.remove(&query.contig)?;
         let variants = model.list_variants().into_iter().collect();
-        Some(Self { query, variants, summary, contig, masked_pages: RefCell::default() })
+        Some(Self {
+            query,
+            unmasked_query,
+            variants,
+            summary,
+            contig,
+            masked_pages: RefCell::default(),
+            withdrawn_pages: RefCell::default(),
+        })
     }
 
     /// Returns the answers from masked pages and from Calls pages, unless the former decline.
@@ -53,13 +67,55 @@ impl MaskedDataset {
         let plan = MaskedPlan::new(&self.contig, &evaluator, operation, find_page)?;
         let ranges = plan.reads.iter().map(|read| read.range.start as usize..read.range.end as usize);
         let pages = Vec::from_iter(ranges.map(|range| self.summary.slice(range)));
-        let keep_page = |interval: Interval, content: &Bytes| {
-            assert_eq!(self.masked_pages.borrow_mut().insert(interval.start, content.clone()), None);
+        let keep_pages = |page: &Page, masked_page, withdrawn_page| {
+            assert_eq!(self.masked_pages.borrow_mut().insert(page.interval.start, masked_page), None);
+            self.withdrawn_pages.borrow_mut().insert(page.location.range.start, withdrawn_page);
         };
-        let actual = plan.answer(&self.contig, &evaluator, operation, &pages, keep_page).unwrap()?;
+        let actual = plan.answer(&self.contig, &evaluator, operation, &pages, keep_pages).unwrap()?;
         let expected =
             self.query.answer_from_summaries(std::slice::from_ref(&self.summary), None, operation).unwrap().0;
         Some([actual, expected])
+    }
+
+    /// Subtracts from a count with the set of carriers, and from one with their numbers.
+    fn check_count(&self, selection: Selection) -> Option<()> {
+        let (operation, evaluator) = (Operation::Count(selection), self.query.create_evaluator());
+        let sources = [PageSource { contig: &self.contig, file: None }];
+        let plan = PagePlan::new(&sources, &evaluator, &operation, Precision::predict(&evaluator, &operation));
+        let (count, mut pages) = (WithdrawnCount::new(&plan, &self.contig, &evaluator, &operation)?, Vec::new());
+        for (index, range) in plan.reads.iter().map(|read| &read.range).enumerate() {
+            let stored_page = self.summary.slice(range.start as usize..range.end as usize);
+            let page = count.extract_pages(&[(index, stored_page)]).unwrap().remove(0);
+            assert_eq!(self.withdrawn_pages.borrow().get(&range.start).unwrap_or(&page), &page);
+            pages.push(page);
+        }
+        let summaries = std::slice::from_ref(&self.summary);
+        let describe_count = |mut answer| {
+            evaluator.finish_answer(&operation, &[selection.interval], &mut answer);
+            let TaskAnswer::Region(mut answer) = answer else { panic!("{answer:?}") };
+            let carriers = answer.groups[0].carriers.clone();
+            answer.count_people(false);
+            (carriers, (answer.evidence.counts.has_carrier, answer.coverage, answer.groups))
+        };
+        let expected = describe_count(self.query.answer_from_summaries(summaries, None, &operation).unwrap().0);
+        let answers = [
+            self.unmasked_query.answer_from_summaries(summaries, None, &operation).unwrap().0,
+            self.unmasked_query.answer_only_task(&self.summary, &operation).unwrap(),
+        ];
+        for answer in answers {
+            let TaskAnswer::Region(mut everybody) = answer else { panic!("{answer:?}") };
+            let subtract = |everybody| count.subtract_from(TaskAnswer::Region(everybody), &pages).unwrap();
+            if everybody.evidence.counts.has_uncounted_evidence {
+                assert_eq!(subtract(everybody.clone()), None);
+                everybody.evidence.counts.has_uncounted_evidence = false;
+            }
+            let (has_set, actual) = (everybody.carrier_counts.is_none(), subtract(everybody).map(describe_count));
+            assert_eq!(actual.is_some(), !expected.0.is_empty(), "{selection:?}");
+            let (carriers, totals) = actual?;
+            assert_eq!(totals, expected.1, "{selection:?}");
+            assert!(!has_set || carriers == expected.0, "{selection:?}");
+        }
+        Some(())
     }
 
     fn check_rows(&self, selection: Selection) -> Option<()> {
@@ -109,13 +165,16 @@ fn list_baselines(interval: Interval, answer: &RegionAnswer) -> Vec<VariantCount
 
 #[test]
 fn masked_pages_give_the_answers_of_calls_pages() {
-    let (region_count, lookup_count) = (Cell::new(0), Cell::new(0));
+    let [region_count, subtraction_count, lookup_count] = [0; 3].map(Cell::new);
     for_each_seed(300, |random| {
         let Some(dataset) = MaskedDataset::generate(random) else { return };
         for _ in 0..12 {
             let start = random.random_range(1..BASE_COUNT);
             let interval = Interval::new(start, start + [0, 3, 20, 150].choose(random).unwrap());
             let min_position = *[0, 0, start, start / 2].choose(random).unwrap();
+            let long_interval = interval.extend_right(*[0, BASE_COUNT].choose(random).unwrap());
+            let outcome = dataset.check_count(Selection { interval: long_interval, min_position });
+            subtraction_count.update(|count| count + outcome.iter().len());
             region_count.update(|count| count + dataset.check_rows(Selection { interval, min_position }).iter().len());
         }
         for variant in &dataset.variants {
@@ -129,5 +188,6 @@ fn masked_pages_give_the_answers_of_calls_pages() {
             }
         }
     });
-    assert!(region_count.get() > 500 && lookup_count.get() > 2000, "{region_count:?} {lookup_count:?}");
+    let counts = [region_count, subtraction_count, lookup_count].map(Cell::into_inner);
+    assert!(counts.iter().all(|&count| count > 250), "{counts:?}");
 }

@@ -242,9 +242,10 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
         CacheKey::CommonSums { .. } => {
             worker.cache.get_value::<CommonSums>(dataset, key).is_some_and(|sums| Instant::now() >= sums.expiry_time)
         }
-        CacheKey::MaskedPage { .. } | CacheKey::SliceTotals { .. } | CacheKey::RegionSums(_) => {
-            is_unconfirmed(ObjectKind::Summary, 0)
-        }
+        CacheKey::MaskedPage { .. }
+        | CacheKey::WithdrawnPage { .. }
+        | CacheKey::SliceTotals { .. }
+        | CacheKey::RegionSums(_) => is_unconfirmed(ObjectKind::Summary, 0),
         CacheKey::SummaryPage { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
         CacheKey::Window(cell, _) | CacheKey::ShardTotals { cell, .. } | CacheKey::ShardRows(cell) => {
             let contig = &dataset.contigs[cell.contig_number as usize];

@@ -63,6 +63,10 @@ pub(crate) enum CacheKey {
         contig_number: u32,
         start: u64,
     },
+    /// See [`fedvar_formats::summary::WithdrawnCount`].
+    WithdrawnPage {
+        offset: u64,
+    },
     SliceTotals {
         offset: u64,
         totals: TotalsKey,

@@ -31,6 +31,7 @@ mod large_blocks;
 mod large_files;
 mod lifting;
 mod limits;
+mod masked_pages;
 mod misconfiguration;
 mod oidc;
 mod operation;

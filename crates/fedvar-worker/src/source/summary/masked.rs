@@ -1,55 +1,119 @@
-//! Answers for a dataset with unsummarized withdrawals from masked pages, and caches those.
+//! Answers for a dataset with unsummarized withdrawals by subtracting those people. The cache keeps masked pages and
+//! withdrawn pages in place of the far larger pages that they derive from.
 //!
 //! A new withdrawal is a new version of the dataset, which has none of the previous one's entries in the cache.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_formats::summary::MaskedPlan;
+use fedvar_formats::summary::{MaskedPlan, Page, PagePlan, PageRead, PagedContig, WithdrawnCount};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{Operation, TaskAnswer, TaskError};
 
 use super::pages::{PageReader, load_pages};
-use super::{SummarySet, describe_invalid_summary};
-use crate::cache::CacheKey;
+use super::{SummarySet, answer_from_pages, describe_invalid_summary};
+use crate::cache::{Cache, CacheKey};
+use crate::dataset::LoadedDataset;
 use crate::source::versions::ObjectKind;
 use crate::task::context::TaskContext;
 
-fn create_cache_key(context: &TaskContext, interval: Interval) -> CacheKey {
-    CacheKey::MaskedPage { contig_number: context.contig_number, start: interval.start }
+pub(super) fn find_withdrawn_page(cache: &Cache, dataset: &LoadedDataset, read: &PageRead) -> Option<Bytes> {
+    cache.get_value(dataset, CacheKey::WithdrawnPage { offset: read.range.start }).as_deref().cloned()
 }
 
-/// Returns `None` if `operation` needs a [`fedvar_formats::summary::PagePlan`].
-pub(super) async fn answer_from_masked_pages(
-    context: &TaskContext,
-    set: &Arc<SummarySet>,
-    operation: &Operation,
-    is_cached: bool,
-) -> Result<Option<TaskAnswer>, TaskError> {
-    let [(None, summary)] = &set.summaries[..] else { return Ok(None) };
-    let Some(contig) = summary.contigs.get(&context.get_contig().key) else { return Ok(None) };
-    let (cache, dataset) = (&context.get_worker().cache, &context.access.dataset);
-    let find_page = |interval| cache.get_value(dataset, create_cache_key(context, interval)).as_deref().cloned();
-    let Some(plan) = MaskedPlan::new(contig, &context.create_evaluator(), operation, find_page) else {
-        return Ok(None);
-    };
-    let reader = PageReader { access: &context.access, reads: &plan.reads, file_numbers: &[0] };
-    let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;
-    // No read confirms a cached masked page.
-    context.confirm_versions([ObjectKind::Summary.identify(0)]).await?;
-    let (summary, operation) = (summary.clone(), operation.clone());
-    let answer = context.run_computation(plan.measure_size() as usize, move |context| {
-        let pages = Vec::from_iter(pages.into_iter().map(|page| page.into_content(context)));
-        let (worker, class) = (context.get_worker(), context.access.site.context.class);
-        let keep_page = |interval, content: &Bytes| {
-            worker.metrics.masked_pages.inc();
-            if is_cached {
-                let key = create_cache_key(context, interval);
-                worker.cache.insert_page(&context.access.dataset, key, class, content.clone(), content.len() as u64);
-            }
+/// One operation on a dataset's summary.
+#[derive(Clone)]
+pub(super) struct MaskedOperation {
+    pub set: Arc<SummarySet>,
+    pub operation: Operation,
+    /// The derived pages are put in the cache.
+    pub is_cached: bool,
+}
+
+impl MaskedOperation {
+    /// Returns `None` if `plan`, the operation's first, must be answered by itself.
+    pub async fn answer(self, context: &TaskContext, plan: &Arc<PagePlan>) -> Result<Option<TaskAnswer>, TaskError> {
+        match self.operation {
+            _ if self.find_contig(context).is_none() => Ok(None),
+            Operation::Count(_) => self.count_region(context, plan).await,
+            _ => self.answer_from_masked_pages(context).await,
+        }
+    }
+
+    fn find_contig(&self, context: &TaskContext) -> Option<&PagedContig> {
+        let [(None, summary)] = &self.set.summaries[..] else { return None };
+        summary.contigs.get(&context.get_contig().key)
+    }
+
+    fn get_contig(&self, context: &TaskContext) -> &PagedContig {
+        self.find_contig(context).expect("`answer` has checked it")
+    }
+
+    async fn answer_from_masked_pages(self, context: &TaskContext) -> Result<Option<TaskAnswer>, TaskError> {
+        let (cache, contig_number) = (&context.get_worker().cache, context.contig_number);
+        let create_key = move |interval: Interval| CacheKey::MaskedPage { contig_number, start: interval.start };
+        let find_page = |interval| cache.get_value(&context.access.dataset, create_key(interval)).as_deref().cloned();
+        let plan = MaskedPlan::new(self.get_contig(context), &context.create_evaluator(), &self.operation, find_page);
+        let Some(plan) = plan else { return Ok(None) };
+        let pages = self.load_pages(context, &plan.reads).await?;
+        let answer = context.run_computation(plan.measure_size() as usize, move |context| {
+            let keep_pages = |page: &Page, masked_page, withdrawn_page| {
+                self.keep_page(context, create_key(page.interval), masked_page);
+                self.keep_page(context, CacheKey::WithdrawnPage { offset: page.location.range.start }, withdrawn_page);
+            };
+            plan.answer(self.get_contig(context), &context.create_evaluator(), &self.operation, &pages, keep_pages)
+        });
+        answer.await?.map_err(|error| describe_invalid_summary(context, &error))
+    }
+
+    async fn count_region(self, context: &TaskContext, plan: &Arc<PagePlan>) -> Result<Option<TaskAnswer>, TaskError> {
+        let evaluator = context.create_evaluator();
+        let Some(count) = WithdrawnCount::new(plan, self.get_contig(context), &evaluator, &self.operation) else {
+            return Ok(None);
         };
-        let contig = &summary.contigs[&context.get_contig().key];
-        plan.answer(contig, &context.create_evaluator(), &operation, &pages, keep_page)
-    });
-    answer.await?.map_err(|error| describe_invalid_summary(context, &error))
+        let unmasked_context = TaskContext { groups: None, ..context.clone() };
+        let count_everybody = answer_from_pages(&unmasked_context, &self.set, &self.operation);
+        let (everybody, pages) = tokio::try_join!(count_everybody, self.load_withdrawn_pages(context, plan))?;
+        count.subtract_from(everybody, &pages).map_err(|error| describe_invalid_summary(context, &error))
+    }
+
+    /// Returns one for each read of `plan`.
+    async fn load_withdrawn_pages(&self, context: &TaskContext, plan: &Arc<PagePlan>) -> Result<Vec<Bytes>, TaskError> {
+        let (cache, dataset) = (&context.get_worker().cache, &context.access.dataset);
+        let mut pages = Vec::from_iter(plan.reads.iter().map(|read| find_withdrawn_page(cache, dataset, read)));
+        let indexes = Vec::from_iter((0..pages.len()).filter(|&index| pages[index].is_none()));
+        let reads = Vec::from_iter(indexes.iter().map(|&index| plan.reads[index].clone()));
+        let stored_pages = Vec::from_iter(indexes.iter().copied().zip(self.load_pages(context, &reads).await?));
+        if !stored_pages.is_empty() {
+            let (size, this, own_plan) =
+                (stored_pages.iter().map(|page| page.1.len()).sum(), self.clone(), plan.clone());
+            let new_pages = context.run_computation(size, move |context| {
+                let evaluator = context.create_evaluator();
+                let count = WithdrawnCount::new(&own_plan, this.get_contig(context), &evaluator, &this.operation);
+                count.expect("the caller has checked it").extract_pages(&stored_pages)
+            });
+            let new_pages = new_pages.await?.map_err(|error| describe_invalid_summary(context, &error))?;
+            for (index, page) in indexes.into_iter().zip(new_pages) {
+                let key = CacheKey::WithdrawnPage { offset: plan.reads[index].range.start };
+                self.keep_page(context, key, pages[index].insert(page).clone());
+            }
+        }
+        Ok(pages.into_iter().flatten().collect())
+    }
+
+    /// Also confirms the version of the cached pages that derive from other pages than `reads`.
+    async fn load_pages(&self, context: &TaskContext, reads: &[PageRead]) -> Result<Vec<Bytes>, TaskError> {
+        let reader = PageReader { access: &context.access, reads, file_numbers: &[0] };
+        let confirmation = context.confirm_versions(context.may_cache().then_some(ObjectKind::Summary.identify(0)));
+        let (pages, ()) = tokio::try_join!(load_pages(context, &reader, self.set.has_permit, false), confirmation)?;
+        Ok(pages.into_iter().map(|page| page.into_content(context)).collect())
+    }
+
+    fn keep_page(&self, context: &TaskContext, key: CacheKey, page: Bytes) {
+        let (worker, size) = (context.get_worker(), page.len() as u64);
+        worker.metrics.masked_pages.inc_by(matches!(key, CacheKey::WithdrawnPage { .. }).into());
+        if self.is_cached {
+            worker.cache.insert_page(&context.access.dataset, key, context.access.site.context.class, page, size);
+        }
+    }
 }

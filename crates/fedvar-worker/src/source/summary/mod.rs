@@ -21,7 +21,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use self::key_counts::count_in_key_pages;
 use self::keys::look_up_in_keys;
 pub(crate) use self::keys::probe_resident_pages;
-use self::masked::answer_from_masked_pages;
+use self::masked::MaskedOperation;
 use self::pages::{PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
 use crate::source::versions::ObjectKind;
@@ -190,16 +190,18 @@ fn answer_from_pages<'a>(
             // A scan that reads all its rows would evict the totals that other scans use.
             let is_row_scan = context.access.site.context.class == WorkClass::Scan && !precision.uses_totals();
             let is_cached = context.may_cache() && context.get_worker().tuning.caches_windows && !is_row_scan;
-            if std::mem::take(&mut tries_masked_pages)
-                && let Some(answer) = Box::pin(answer_from_masked_pages(context, set, operation, is_cached)).await?
-            {
-                return Ok(answer);
-            }
             if let (Operation::Count(_), Ok(totals)) = (operation, evaluator.select_shared_totals())
                 && is_cached
                 && context.access.dataset.has_dataset_summary()
             {
                 plan.attach_slice_totals(|range| find_slice_totals(context, range, totals));
+            }
+            let plan = Arc::new(plan);
+            if std::mem::take(&mut tries_masked_pages) {
+                let masked_operation = MaskedOperation { set: set.clone(), operation: operation.clone(), is_cached };
+                if let Some(answer) = Box::pin(masked_operation.answer(context, &plan)).await? {
+                    return Ok(answer);
+                }
             }
             let reader = PageReader { access: &context.access, reads: &plan.reads, file_numbers: &file_numbers };
             let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;

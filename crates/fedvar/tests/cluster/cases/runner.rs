@@ -70,6 +70,10 @@ pub async fn check_cases(cases: Vec<Case>, path_name: &str, path: &'static Answe
     failures.extend(runner.usage.list_unexpected_sources(&MetricValues::fetch(&runner.cluster).await));
     if std::env::var_os(SELECTION_VARIABLE).is_none() {
         failures.extend(runner.usage.list_missed_shares());
+        // Few cases have a withdrawal, so no share of the steps describes them.
+        if path_name == "region_counts" {
+            assert_ne!(MetricValues::fetch(&runner.cluster).await.sum_metric("fedvar_worker_masked_pages_total"), 0);
+        }
         assert!(
             path.mode != QueryMode::Watch || runner.watch_event_count > cases.len(),
             "too few watches had an event"
