@@ -11,3 +11,8 @@
 **Cost.** New targets for one large joint file read that file again. A gap that a later removal opens can be up to 1,024 bases longer on each side. A rounded link has no exact length, so a filter by length or by one symbolic type reads every overlapping link of such a file.
 
 **Test.** `test_stored_positions.py`, and `test_positions_of_patients_leave_the_disks_of_the_coordinators`.
+
+## After an upgrade
+
+`test_upgrade_removes_the_markers_that_0_4_stored` plants the markers under a build of 0.4, and runs only with `FEDVAR_RELEASED_BINARY`. 0.4 had the six positions in its backup. It also had the six sample names
+in its ledger and its log, and the paths in its log. After the upgrade, no store, new log, new backup or response had any. The old logs stay, so the changelog now tells operators to delete them.

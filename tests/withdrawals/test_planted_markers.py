@@ -1,11 +1,16 @@
 """Markers in patients' files appear only where the members' guide says that such data is stored or shown."""
 
 import json
+import os
 import random
+import shutil
+from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from support.beacon import query_variants
-from support.federation import format_snv, start_federation
+from support.cluster import start_cluster
+from support.federation import Federation, format_snv, start_federation
 from support.polling import wait_until
 from support.stored_bytes import read_contents
 
@@ -116,6 +121,18 @@ def read_as_other_roles(federation):
             yield service.send_request("GET", path, token=token).data
 
 
+def find_stored_markers(contents, coordinator):
+    """Returns the markers by file. A backup and the stores of `coordinator` may have the paths."""
+
+    def holds_catalog(path):
+        return path.name == "backup" or (
+            path.is_relative_to(Path(coordinator["data_directory"])) and path.suffix != ".log"
+        )
+
+    findings = {path: find_markers(content, holds_catalog(path)) for path, content in contents.items()}
+    return {path: markers for path, markers in findings.items() if markers}
+
+
 def test_markers_are_only_where_the_guide_lists_them(tmp_path, monkeypatch):
     monkeypatch.setenv("FEDVAR_LOG", "debug,hyper_util=info,reqwest=info")
     with start_federation(tmp_path) as federation, federation.start_site("b"):
@@ -140,12 +157,36 @@ def test_markers_are_only_where_the_guide_lists_them(tmp_path, monkeypatch):
         (coordinator,) = federation.get_nodes("coordinator")
         contents = read_contents([tmp_path / "backup", *(tmp_path / "cluster").rglob("*")])
 
-    def holds_catalog(path):
-        return path == tmp_path / "backup" or (
-            path.is_relative_to(Path(coordinator["data_directory"])) and path.suffix != ".log"
-        )
-
     assert PATHS[0].encode() in contents[tmp_path / "backup"]
     assert any(b"rejected a dataset" in content for content in contents.values())
-    findings = {path: find_markers(content, holds_catalog(path)) for path, content in contents.items()}
-    assert {path: markers for path, markers in findings.items() if markers} == {}
+    assert find_stored_markers(contents, coordinator) == {}
+
+
+@pytest.mark.skipif("FEDVAR_RELEASED_BINARY" not in os.environ, reason="FEDVAR_RELEASED_BINARY must be a build of 0.4")
+def test_upgrade_removes_the_markers_that_0_4_stored(tmp_path, monkeypatch):
+    def scan_files():
+        federation.run_command("admin", "backup", "backup")
+        contents = read_contents([tmp_path / "backup", *(tmp_path / "cluster").rglob("*")])
+        (tmp_path / "backup").unlink()
+        return find_stored_markers(contents, federation.get_nodes("coordinator")[0])
+
+    options = ["--coordinators", 1, "--workers", 1]
+    with ExitStack() as sites:
+        with monkeypatch.context() as patch:
+            for module in ("support.cluster", "support.federation"):
+                patch.setattr(f"{module}.BINARY", os.environ["FEDVAR_RELEASED_BINARY"])
+            with start_cluster(tmp_path / "cluster", *options) as service:
+                federation = Federation(tmp_path, service)
+                service.register_resource("assemblies/GRCh38", {"allow_missing_reference": True})
+                for site_id in ("a", "b"):
+                    sites.enter_context(federation.start_site(site_id))
+                register_patients(federation)
+                list(use_features(federation))
+                refuse_registrations(federation)
+                assert tmp_path / "backup" in scan_files()
+        # The upgrade steps tell operators to delete the logs.
+        shutil.rmtree(tmp_path / "cluster/logs")
+        with start_cluster(tmp_path / "cluster", *options) as federation.service:
+            responses = [*use_features(federation), *read_as_other_roles(federation)]
+            assert [(response, markers) for response in responses if (markers := find_markers(response))] == []
+            wait_until(lambda: not scan_files())
