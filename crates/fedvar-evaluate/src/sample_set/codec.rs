@@ -137,7 +137,11 @@ impl<'a> SetFilter<'a> {
     pub fn append_ranks(&mut self, input: &mut &[u8], ranks: &mut Vec<u32>) -> Option<()> {
         let (mut set, start) = (*input, ranks.len());
         match read_byte_string(input)?.split_first()? {
-            (&SPARSE_TAG, gaps) => filter_gaps(gaps, self.sample_count, &self.mask.0, ranks)?,
+            (&SPARSE_TAG, gaps) => read_gaps(gaps, self.sample_count, |number| {
+                if self.mask.contains(number) {
+                    ranks.push(number);
+                }
+            })?,
             (&DENSE_TAG, bitmap) => {
                 let (words, []) = bitmap.as_chunks::<8>() else { return None };
                 for &index in &self.word_indexes {
@@ -155,22 +159,6 @@ impl<'a> SetFilter<'a> {
         }
         Some(())
     }
-}
-
-/// Appends the numbers that [`read_gaps`] would visit and that are in `mask`. As in [`insert_gaps`], no load waits for a
-/// length.
-#[inline]
-fn filter_gaps(gaps: &[u8], end_number: u32, mask: &[u64], numbers: &mut Vec<u32>) -> Option<()> {
-    let (mut number, mut shift) = (0u64, 0u32);
-    for &byte in gaps {
-        number = number.wrapping_add(u64::from(byte & 0x7f).wrapping_shl(shift));
-        let is_last = u64::from(byte < 0x80);
-        if mask.get((number / 64) as usize).is_some_and(|word| word >> (number % 64) & is_last != 0) {
-            numbers.push(number as u32);
-        }
-        (number, shift) = (number.wrapping_add(is_last), shift.wrapping_add(7) & (byte.cast_signed() >> 7) as u32);
-    }
-    (shift == 0 && number <= end_number.into()).then_some(())
 }
 
 /// Appends what [`SampleSet::encode`] does for the ascending, distinct `numbers`.

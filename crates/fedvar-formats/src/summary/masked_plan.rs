@@ -11,8 +11,9 @@ use super::{Page, PageRead, PagedContig, Section};
 use crate::Result;
 
 pub struct MaskedPlan {
-    /// Distinct, and ascending by offset.
-    pub reads: Vec<PageRead>,
+    /// Those of `counts_pages`, and of the `calls_pages` whose masked page is unknown, in the same order.
+    pub counts_reads: Vec<PageRead>,
+    pub calls_reads: Vec<PageRead>,
     /// Each Calls page, with its masked page if that is known.
     calls_pages: Vec<(Page, Option<Bytes>)>,
     /// Those that overlap a Calls page whose masked page is unknown.
@@ -34,7 +35,8 @@ impl MaskedPlan {
             && matches!(operation, Operation::Rows(_) | Operation::Lookup(_))
             && Evaluator { groups: None, ..*evaluator }.predict_detail(operation) == Detail::Counts;
         is_supported.then_some(())?;
-        let mut plan = Self { reads: Vec::new(), calls_pages: Vec::new(), counts_pages: Vec::new() };
+        let (counts_reads, calls_reads, calls_pages, counts_pages) = Default::default();
+        let mut plan = Self { counts_reads, calls_reads, calls_pages, counts_pages };
         for interval in evaluator.list_intervals(operation) {
             for page in contig.index.list_pages(Section::Calls, interval) {
                 if plan.calls_pages.last().is_some_and(|(last_page, _)| *last_page == page) {
@@ -45,42 +47,40 @@ impl MaskedPlan {
                     // A lookup needs too little of its page to pay for a second read.
                     matches!(operation, Operation::Rows(_)).then_some(())?;
                     plan.counts_pages.extend(contig.index.list_pages(Section::Counts, page.interval));
-                    plan.reads.push(PageRead::new(0, page.location.clone()));
+                    plan.calls_reads.push(PageRead::new(0, page.location.clone()));
                 }
                 plan.calls_pages.push((page, content));
             }
         }
         plan.counts_pages.dedup();
-        plan.reads.extend(plan.counts_pages.iter().map(|page| PageRead::new(0, page.location.clone())));
-        plan.reads.sort_unstable_by_key(|read| (read.range.start, read.range.end));
-        plan.reads.dedup();
+        plan.counts_reads.extend(plan.counts_pages.iter().map(|page| PageRead::from_page(0, Section::Counts, page)));
         Some(plan)
     }
 
     /// Returns the bytes of all reads and known pages.
     pub fn measure_size(&self) -> u64 {
         let known_sizes = self.calls_pages.iter().flat_map(|(_, content)| content).map(|content| content.len() as u64);
-        self.reads.iter().map(|read| read.range.end - read.range.start).chain(known_sizes).sum()
+        self.counts_reads
+            .iter()
+            .chain(&self.calls_reads)
+            .map(|read| read.range.end - read.range.start)
+            .chain(known_sizes)
+            .sum()
     }
 
-    /// Answers the planned `operation`, or returns `None` if it needs sets of people. `pages[n]` holds the verified bytes
-    /// of `reads[n]`. `keep_pages` gets each Calls page that was read, its masked page, and its withdrawn page for
-    /// [`super::WithdrawnCount`].
+    /// Answers the planned `operation` from the verified content of each read, or returns `None` if it needs sets of people.
+    /// `keep_pages` gets each Calls page that was read, its masked page, and its page for [`super::WithdrawnCount`].
     pub fn answer(
         &self,
         contig: &PagedContig,
         evaluator: &Evaluator<'_>,
         operation: &Operation,
-        pages: &[Bytes],
+        [counts, calls]: [Vec<Bytes>; 2],
         mut keep_pages: impl FnMut(&Page, Bytes, Bytes),
     ) -> Result<Option<TaskAnswer>> {
         let withdrawn = evaluator.select_withdrawn_people().expect("the plan is for this evaluator");
-        let open_block = |Page { interval, location }: &Page, detail| {
-            let key = (location.range.start, location.range.end);
-            let index = self.reads.binary_search_by_key(&key, |read| (read.range.start, read.range.end));
-            Block::new(*interval, detail, pages[index.expect("the page was planned")].clone())
-        };
-        let counts = Vec::from_iter(self.counts_pages.iter().map(|page| open_block(page, Detail::Counts)));
+        let (counts, mut calls) = (self.counts_pages.iter().zip(counts), calls.into_iter());
+        let counts = Vec::from_iter(counts.map(|(page, content)| Block::new(page.interval, Detail::Counts, content)));
         let (mut masker, mut blocks) = (None, Vec::with_capacity(self.calls_pages.len()));
         for (page, content) in &self.calls_pages {
             if let Some(content) = content {
@@ -89,9 +89,9 @@ impl MaskedPlan {
             }
             let counts = &counts[counts.partition_point(|block| block.interval.end < page.interval.start)..];
             let counts = &counts[..counts.partition_point(|block| block.interval.start <= page.interval.end)];
+            let calls = Block::new(page.interval, Detail::Calls, calls.next().expect("each read has one page"));
             let masker = masker.get_or_insert_with(|| BlockMasker::new(evaluator.strata, withdrawn));
-            let [block, carriers] =
-                masker.mask_block(&open_block(page, Detail::Calls), counts).map_err(describe_invalid_summary)?;
+            let [block, carriers] = masker.mask_block(&calls, counts).map_err(describe_invalid_summary)?;
             keep_pages(page, block.content.clone(), carriers.content);
             blocks.push(block);
         }

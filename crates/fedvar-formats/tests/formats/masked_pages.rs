@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use fedvar_evaluate::{Operation, RegionAnswer, RowKey, Selection, TaskAnswer, VariantCounts};
 use fedvar_formats::summary::{
-    MaskedPlan, Page, PagePlan, PageSource, PagedContig, PagedSummary, Precision, WithdrawnCount,
+    MaskedPlan, Page, PagePlan, PageRead, PageSource, PagedContig, PagedSummary, Precision, WithdrawnCount,
 };
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
@@ -60,18 +60,22 @@ impl MaskedDataset {
         })
     }
 
+    fn read_page(&self, read: &PageRead) -> Bytes {
+        self.summary.slice(read.range.start as usize..read.range.end as usize)
+    }
+
     /// Returns the answers from masked pages and from Calls pages, unless the former decline.
     fn answer_twice(&self, operation: &Operation) -> Option<[TaskAnswer; 2]> {
         let evaluator = self.query.create_evaluator();
         let find_page = |interval: Interval| self.masked_pages.borrow().get(&interval.start).cloned();
         let plan = MaskedPlan::new(&self.contig, &evaluator, operation, find_page)?;
-        let ranges = plan.reads.iter().map(|read| read.range.start as usize..read.range.end as usize);
-        let pages = Vec::from_iter(ranges.map(|range| self.summary.slice(range)));
+        let pages = [&plan.counts_reads, &plan.calls_reads]
+            .map(|reads| reads.iter().map(|read| self.read_page(read)).collect());
         let keep_pages = |page: &Page, masked_page, withdrawn_page| {
             assert_eq!(self.masked_pages.borrow_mut().insert(page.interval.start, masked_page), None);
             self.withdrawn_pages.borrow_mut().insert(page.location.range.start, withdrawn_page);
         };
-        let actual = plan.answer(&self.contig, &evaluator, operation, &pages, keep_pages).unwrap()?;
+        let actual = plan.answer(&self.contig, &evaluator, operation, pages, keep_pages).unwrap()?;
         let expected =
             self.query.answer_from_summaries(std::slice::from_ref(&self.summary), None, operation).unwrap().0;
         Some([actual, expected])
@@ -83,10 +87,9 @@ impl MaskedDataset {
         let sources = [PageSource { contig: &self.contig, file: None }];
         let plan = PagePlan::new(&sources, &evaluator, &operation, Precision::predict(&evaluator, &operation));
         let (count, mut pages) = (WithdrawnCount::new(&plan, &self.contig, &evaluator, &operation)?, Vec::new());
-        for (index, range) in plan.reads.iter().map(|read| &read.range).enumerate() {
-            let stored_page = self.summary.slice(range.start as usize..range.end as usize);
-            let page = count.extract_pages(&[(index, stored_page)]).unwrap().remove(0);
-            assert_eq!(self.withdrawn_pages.borrow().get(&range.start).unwrap_or(&page), &page);
+        for (index, read) in plan.reads.iter().enumerate() {
+            let page = count.extract_pages(&[(index, self.read_page(read))]).unwrap().remove(0);
+            assert_eq!(self.withdrawn_pages.borrow().get(&read.range.start).unwrap_or(&page), &page);
             pages.push(page);
         }
         let summaries = std::slice::from_ref(&self.summary);

@@ -28,7 +28,7 @@ const SCAN_PARTITION_DIVISOR: u64 = 8;
 /// Most pages are never used again, and filling gigabytes with them costs a page fault for each 4 KiB.
 const RECENT_PARTITION_SIZE: u64 = 64 << 20;
 /// The page faults for up to this many bytes cost a fraction of the read that they can save (journal/page-admission.md).
-const MAX_KEPT_READ_SIZE: u64 = 48 << 10;
+const MAX_KEPT_READ_SIZE: u64 = 32 << 10;
 /// Its entries are so small that gigabytes of them would make each purge slow.
 const MAX_REGION_SUMS_PARTITION_SIZE: u64 = 24 << 20;
 const REGION_SUMS_PARTITION_DIVISOR: u64 = 64;
@@ -123,6 +123,11 @@ fn create_partition(capacity: u64) -> Partition {
     Partition::with_options(options, EntryWeighter, Default::default(), DefaultLifecycle::default())
 }
 
+/// The allocator rounds each size up to one of four classes for each power of two.
+pub(crate) fn measure_page(page: &Bytes) -> usize {
+    page.len() + page.len() / 8
+}
+
 pub(crate) struct Cache {
     capacity: u64,
     /// Its capacity shrinks by the size of the resident data.
@@ -200,8 +205,7 @@ impl Cache {
 
     /// Inserts one of the pages that a task has read, which have `read_size` bytes together.
     pub fn insert_page(&self, dataset: &LoadedDataset, key: CacheKey, class: WorkClass, page: Bytes, read_size: u64) {
-        // The allocator rounds each size up to one of four classes for each power of two.
-        let size = (ENTRY_OVERHEAD_SIZE + page.len() + page.len() / 8) as u64;
+        let size = (ENTRY_OVERHEAD_SIZE + measure_page(&page)) as u64;
         let is_kept = read_size <= MAX_KEPT_READ_SIZE && self.has_capacity_for_pages(class);
         let partition = match class {
             WorkClass::Scan => &self.scan,
@@ -220,8 +224,8 @@ impl Cache {
     fn insert_entry(&self, partition: &Partition, dataset: &LoadedDataset, key: CacheKey, entry: Entry) {
         let key = (dataset.load_id, key);
         partition.insert(key, entry);
-        // The other partitions leave all of the capacity of these two free.
-        if !std::ptr::eq(partition, &self.recent) && !std::ptr::eq(partition, &self.region_sums) {
+        // Only the rows give up memory to other entries.
+        if !self.rows.is_empty() {
             self.divide_capacity();
         }
         // A purge can have run since the load started.
@@ -240,6 +244,7 @@ impl Cache {
 
     /// Once three quarters of the rows' capacity are used, the rest goes to the rows that save the most bytes.
     pub fn admits_rows(&self, size: usize, source_size: u64) -> bool {
+        self.divide_capacity();
         self.rows.weight() + size as u64 <= self.rows.capacity() / 4 * 3
             || source_size >= MIN_SAVING_FACTOR * size as u64
     }

@@ -12,7 +12,7 @@ use fedvar_protocol::task::{Operation, TaskAnswer, TaskError};
 
 use super::pages::{PageReader, load_pages};
 use super::{SummarySet, answer_from_pages, describe_invalid_summary};
-use crate::cache::{Cache, CacheKey};
+use crate::cache::{Cache, CacheKey, measure_page};
 use crate::dataset::LoadedDataset;
 use crate::source::versions::ObjectKind;
 use crate::task::context::TaskContext;
@@ -55,13 +55,14 @@ impl MaskedOperation {
         let find_page = |interval| cache.get_value(&context.access.dataset, create_key(interval)).as_deref().cloned();
         let plan = MaskedPlan::new(self.get_contig(context), &context.create_evaluator(), &self.operation, find_page);
         let Some(plan) = plan else { return Ok(None) };
-        let pages = self.load_pages(context, &plan.reads).await?;
+        let load_counts = self.load_pages(context, &plan.counts_reads, self.is_cached);
+        let pages = tokio::try_join!(load_counts, self.load_pages(context, &plan.calls_reads, false))?.into();
         let answer = context.run_computation(plan.measure_size() as usize, move |context| {
             let keep_pages = |page: &Page, masked_page, withdrawn_page| {
                 self.keep_page(context, create_key(page.interval), masked_page);
                 self.keep_page(context, CacheKey::WithdrawnPage { offset: page.location.range.start }, withdrawn_page);
             };
-            plan.answer(self.get_contig(context), &context.create_evaluator(), &self.operation, &pages, keep_pages)
+            plan.answer(self.get_contig(context), &context.create_evaluator(), &self.operation, pages, keep_pages)
         });
         answer.await?.map_err(|error| describe_invalid_summary(context, &error))
     }
@@ -83,7 +84,7 @@ impl MaskedOperation {
         let mut pages = Vec::from_iter(plan.reads.iter().map(|read| find_withdrawn_page(cache, dataset, read)));
         let indexes = Vec::from_iter((0..pages.len()).filter(|&index| pages[index].is_none()));
         let reads = Vec::from_iter(indexes.iter().map(|&index| plan.reads[index].clone()));
-        let stored_pages = Vec::from_iter(indexes.iter().copied().zip(self.load_pages(context, &reads).await?));
+        let stored_pages = Vec::from_iter(indexes.iter().copied().zip(self.load_pages(context, &reads, false).await?));
         if !stored_pages.is_empty() {
             let (size, this, own_plan) =
                 (stored_pages.iter().map(|page| page.1.len()).sum(), self.clone(), plan.clone());
@@ -102,18 +103,25 @@ impl MaskedOperation {
     }
 
     /// Also confirms the version of the cached pages that derive from other pages than `reads`.
-    async fn load_pages(&self, context: &TaskContext, reads: &[PageRead]) -> Result<Vec<Bytes>, TaskError> {
+    async fn load_pages(
+        &self,
+        context: &TaskContext,
+        reads: &[PageRead],
+        is_cached: bool,
+    ) -> Result<Vec<Bytes>, TaskError> {
         let reader = PageReader { access: &context.access, reads, file_numbers: &[0] };
         let confirmation = context.confirm_versions(context.may_cache().then_some(ObjectKind::Summary.identify(0)));
-        let (pages, ()) = tokio::try_join!(load_pages(context, &reader, self.set.has_permit, false), confirmation)?;
+        let (pages, ()) = tokio::try_join!(load_pages(context, &reader, self.set.has_permit, is_cached), confirmation)?;
         Ok(pages.into_iter().map(|page| page.into_content(context)).collect())
     }
 
     fn keep_page(&self, context: &TaskContext, key: CacheKey, page: Bytes) {
-        let (worker, size) = (context.get_worker(), page.len() as u64);
+        let (worker, size) = (context.get_worker(), measure_page(&page));
         worker.metrics.masked_pages.inc_by(matches!(key, CacheKey::WithdrawnPage { .. }).into());
         if self.is_cached {
-            worker.cache.insert_page(&context.access.dataset, key, context.access.site.context.class, page, size);
+            // It saves a read of many times its size, so it does not wait for a second use.
+            let class = context.access.site.context.class;
+            worker.cache.insert_value(&context.access.dataset, key, class, Arc::new(page), size);
         }
     }
 }
