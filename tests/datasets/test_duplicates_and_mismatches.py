@@ -29,6 +29,19 @@ def test_same_cohort_on_another_assembly_is_refused_until_it_is_allowed(federati
     assert "lab has the names of 1" in process.stderr
 
 
+def test_one_shared_name_is_refused_unless_it_is_generic(federation):
+    generic_names = ["proband", "S1", "Sample_02", "17", "A", "IonXpress_003"]
+    federation.add_dataset(write_cohort(federation, "exomes", ["LAB-20391", *generic_names]), dataset_id="exomes")
+    genomes = write_cohort(federation, "genomes", ["LAB-20391", "LAB-20392"])
+    process = federation.add_dataset(genomes, check=False)
+    assert process.returncode != 0 and '"exomes"' in process.stderr, process.stderr
+    assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == 7
+    federation.add_dataset("exomes.vcf.gz", genomes, dataset_id="exomes")
+    assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == 8
+    process = federation.add_dataset(write_cohort(federation, "panel", ["LAB-20393", *generic_names]))
+    assert "exomes has the names of 6" in process.stderr
+
+
 def test_only_one_of_concurrent_registrations_of_a_cohort_is_accepted(federation):
     def is_refused(name):
         return federation.is_refused(f"{name}.vcf.gz", dataset_id=name)

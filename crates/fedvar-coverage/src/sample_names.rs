@@ -1,6 +1,6 @@
 //! Finds files of different people whose samples have one name, so that they would count as one person.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::LazyLock;
 
 use fedvar_genome::contig::ContigKey;
@@ -21,10 +21,37 @@ const MIN_DISCORDANT_COUNT: usize = 4;
 const DEFAULT_SAMPLE_NAMES: &str = "sample sample1 sample_1 sample-1 sample_01 sample_name samplename patient default \
     unknown unnamedsample normal tumor tumour proband child father mother";
 
+/// Studies number their people after one of these, or after a default name, a letter or nothing.
+const SERIAL_NAME_PREFIXES: &str = "id person subject individual case control family barcode ionxpress";
+const MAX_SERIAL_NUMBER: u32 = 99;
+
 static DEFAULT_NAME_HASHES: LazyLock<BTreeSet<NameHash>> = LazyLock::new(|| {
-    let list_spellings = |name: &str| [name.to_owned(), name.to_uppercase(), name[..1].to_uppercase() + &name[1..]];
     DEFAULT_SAMPLE_NAMES.split(' ').flat_map(list_spellings).map(|name| hash_person_name(&name)).collect()
 });
+
+fn list_spellings(name: &str) -> [String; 3] {
+    [name.to_owned(), name.to_uppercase(), name[..1].to_uppercase() + &name[1..]]
+}
+
+/// Returns whether `name` is one that unrelated cohorts give to different people, such as `proband`, `A`, `S1` or `17`.
+pub fn is_generic_name(name: &NameHash) -> bool {
+    static GENERIC_NAME_HASHES: LazyLock<HashSet<NameHash>> = LazyLock::new(|| {
+        let words = DEFAULT_SAMPLE_NAMES.split(' ').chain(SERIAL_NAME_PREFIXES.split(' ')).flat_map(list_spellings);
+        let letters = ('a'..='z').chain('A'..='Z').map(String::from);
+        let (mut hashes, others) = (HashSet::new(), ["", "IonXpress"].map(String::from));
+        for prefix in words.filter(|word| !word.ends_with('1')).chain(letters).chain(others) {
+            hashes.insert(hash_person_name(&prefix));
+            for separator in ["", "_", "-"] {
+                for (width, max_number) in [(1, MAX_SERIAL_NUMBER), (2, 9), (3, MAX_SERIAL_NUMBER)] {
+                    let names = (0..=max_number).map(|number| format!("{prefix}{separator}{number:0width$}"));
+                    hashes.extend(names.map(|name| hash_person_name(&name)));
+                }
+            }
+        }
+        hashes
+    });
+    GENERIC_NAME_HASHES.contains(name)
+}
 
 /// Identifies a person within a dataset. Coordinators store it only under a key.
 pub type NameHash = [u8; 16];

@@ -136,7 +136,7 @@ pub struct DatasetRequest {
     /// Refuses a replacement that removes more than a tenth of the dataset's people.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub limit_removals: bool,
-    /// Accepts many added people whose names are in another dataset of the site. If they are the same people, they count twice.
+    /// Accepts added people whose names are in another dataset of the site. If they are the same people, they count twice.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_shared_names: bool,
     /// Also reads each file that has a summary whole, to compare it with the summary.

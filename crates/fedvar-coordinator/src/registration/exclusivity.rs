@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use fedvar_coverage::sample_names::is_generic_name;
 use fedvar_formats::description::{hash_path, identify_file, is_targeted_identity, list_matching_identities};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, DatasetVersion};
@@ -22,7 +23,7 @@ use crate::error::ApiResult;
 const MAX_CACHED_PSEUDONYM_COUNT: u64 = 16 << 20;
 /// With few items the cache has one shard, so that an entry can take any part of its capacity.
 const TYPICAL_DATASET_COUNT: usize = 32;
-/// Fewer equal names can be the default names of callers, and give only a warning.
+/// Fewer equal generic names can be those of different people, and give only a warning.
 const MIN_SHARED_PERSON_COUNT: u32 = 10;
 /// Their hashes take under a second.
 const MAX_COMPARED_NAME_COUNT: usize = 4 << 20;
@@ -169,7 +170,8 @@ impl SourceComparer {
 
     /// Returns [`Dataset::shared_person_counts`], over all assemblies, because a lifted query counts them together.
     ///
-    /// Fails if most people of `dataset` or of another one are shared, unless [`SourceHashes::allows_shared_names`].
+    /// Fails if a shared name is not generic, or if most people of `dataset` or of another one are shared, unless
+    /// [`SourceHashes::allows_shared_names`].
     pub fn count_shared_people(
         &self,
         catalog: &Catalog,
@@ -186,10 +188,11 @@ impl SourceComparer {
             let Some(pseudonyms) = self.get_file_pseudonyms(other, &catalog.dataset_files[&other.id]) else { continue };
             let is_shared =
                 |person: &&NameHash| pseudonyms.people.contains(&pseudonyms.record.create_pseudonym(*person));
-            let count = (step * people.iter().step_by(step).filter(is_shared).count()).min(people.len()) as u32;
+            let shared_people = Vec::from_iter(people.iter().step_by(step).filter(is_shared));
+            let count = (step * shared_people.len()).min(people.len()) as u32;
             let is_same_cohort =
                 count >= MIN_SHARED_PERSON_COUNT && 2 * count >= dataset.count_people().min(other.count_people());
-            if is_same_cohort && !sources.allows_shared_names {
+            if !sources.allows_shared_names && (is_same_cohort || !shared_people.into_iter().all(is_generic_name)) {
                 return Err(reject_dataset(format!(
                     "{count} of the added people have a name that is in dataset {:?}\n{DOUBLE_COUNT_REMEDY}. If the \
                      names are those of other people, or no query counts both datasets, set allow_shared_names \

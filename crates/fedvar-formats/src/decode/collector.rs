@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use fedvar_evaluate::{CalledSpan, RowKey};
 use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::ambiguity::has_indel_code;
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
@@ -13,6 +14,7 @@ use fedvar_genome::normalize::{
     AlleleKind, SpanFields, classify_allele, compare_first_base, get_symbolic_id, normalize_allele, normalize_snv,
 };
 use fedvar_genome::possible_interval::{Placement, PossibleInterval, PossibleKey};
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet};
@@ -149,6 +151,8 @@ pub(super) struct RecordCollector<'a> {
     /// An outline still has to show whether the records have a call.
     seeks_call: bool,
     is_mitochondrial: bool,
+    /// Set if the reference is the X of a human assembly.
+    pseudoautosomal_regions: Option<[PseudoautosomalRegion; 2]>,
     call_outliner: CallOutliner,
     /// The record count and the position after the last block without an end.
     last_base_line: Option<(u64, u64)>,
@@ -163,6 +167,8 @@ impl<'a> RecordCollector<'a> {
             let key = ContigKey::new(decoder.contig_name);
             key.resolve_plink_alias().unwrap_or(key).is_mitochondrial()
         };
+        let sequence = decoder.sequence.filter(|_| !decoder.is_autosome);
+        let assembly = sequence.and_then(|sequence| HumanAssembly::from_x_length(sequence.base_count()));
         Self {
             decoder,
             genotypes,
@@ -179,9 +185,10 @@ impl<'a> RecordCollector<'a> {
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
             is_mitochondrial,
+            pseudoautosomal_regions: assembly.map(PseudoautosomalRegion::list_regions),
             call_outliner: CallOutliner::new(decoder),
             last_base_line: None,
-            judge: CallJudge::new(!decoder.is_autosome && !is_mitochondrial),
+            judge: CallJudge::default(),
             last_span_indexes: vec![usize::MAX; if decoder.keeps_spans { decoder.sample_count as usize } else { 0 }],
         }
     }
@@ -535,6 +542,10 @@ impl<'a> RecordCollector<'a> {
             true if self.decoder.judges_reference_calls => JudgedCalls::All,
             true => JudgedCalls::Carriers,
         };
+        if !self.decoder.is_autosome {
+            let mut regions = self.pseudoautosomal_regions.iter().flatten();
+            self.judge.is_haploid_in_males = !regions.any(|region| region.on_x.contains(self.record.outline.span));
+        }
         self.judge.judge_calls(samples, read_rule, judged_calls, self.genotypes);
     }
 

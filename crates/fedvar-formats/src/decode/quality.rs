@@ -74,9 +74,9 @@ pub(super) enum JudgedCalls {
 
 #[derive(Default)]
 pub(super) struct CallJudge {
-    /// Callers write a male's call on X or Y as homozygous, and his sex is not known here. Such a call therefore needs
-    /// only the haploid depth.
-    is_sex_chromosome: bool,
+    /// A male has one copy of the record's bases. Callers write his call as homozygous, and his sex is not known here.
+    /// Such a call therefore needs only the haploid depth.
+    pub is_haploid_in_males: bool,
     /// In ascending order.
     pub columns_without_reads: Vec<u32>,
     carriers: Vec<u64>,
@@ -84,10 +84,6 @@ pub(super) struct CallJudge {
 }
 
 impl CallJudge {
-    pub fn new(is_sex_chromosome: bool) -> Self {
-        Self { is_sex_chromosome, ..Self::default() }
-    }
-
     /// `samples` has a column for each sample of `genotypes`.
     #[inline]
     pub fn judge_calls(
@@ -124,10 +120,10 @@ impl CallJudge {
                 if (!is_carrier || read_rule == ReadRule::ListSamples) && numbers.lacks_reads(fields) {
                     self.columns_without_reads.push(column);
                 } else if !is_carrier && judged_calls == JudgedCalls::All {
-                    judge_reference_call(column, numbers, self.is_sex_chromosome, genotypes);
+                    judge_reference_call(column, numbers, self.is_haploid_in_males, genotypes);
                 }
                 if is_carrier && judged_calls >= JudgedCalls::Carriers {
-                    judge_carrier(column, (fields, numbers), trusts_phase, self.is_sex_chromosome, genotypes);
+                    judge_carrier(column, (fields, numbers), trusts_phase, self.is_haploid_in_males, genotypes);
                 }
             },
         );
@@ -184,10 +180,10 @@ fn judge_number(number: Option<f64>, threshold: f64) -> CallQuality {
 }
 
 #[inline(always)]
-fn judge_reference_call(column: u32, numbers: CallNumbers, is_sex_chromosome: bool, genotypes: &mut Genotypes) {
+fn judge_reference_call(column: u32, numbers: CallNumbers, is_haploid_in_males: bool, genotypes: &mut Genotypes) {
     let called_count = genotypes.get_called_count(column as usize);
     let is_haploid =
-        (called_count == 1 || is_sex_chromosome) && genotypes.half_called_columns.binary_search(&column).is_err();
+        (called_count == 1 || is_haploid_in_males) && genotypes.half_called_columns.binary_search(&column).is_err();
     if called_count > 0 && numbers.judge_quality(is_haploid) == CallQuality::Low {
         genotypes.bitmaps.insert(CallClass::LowQuality, column as usize);
     }
@@ -228,7 +224,7 @@ fn judge_carrier(
     column: u32,
     (fields, numbers): (&impl SampleColumn, CallNumbers),
     trusts_phase: bool,
-    is_sex_chromosome: bool,
+    is_haploid_in_males: bool,
     genotypes: &mut Genotypes,
 ) {
     let genotype = fields.get_value(Genotype).filter(|value| !value.is_missing());
@@ -236,7 +232,8 @@ fn judge_carrier(
     let numbers = CallNumbers { depth: numbers.depth.or_else(|| sum_allele_depths(fields)), ..numbers };
     let Some(genotype) = genotype.or_else(|| fields.get_value(LocalGenotype)) else { return };
     let mut judge_alleles = |alleles: &[Option<u16>], is_phased: bool| {
-        let is_haploid = alleles.len() == 1 || is_sex_chromosome && alleles.iter().all(|allele| *allele == alleles[0]);
+        let is_haploid =
+            alleles.len() == 1 || is_haploid_in_males && alleles.iter().all(|allele| *allele == alleles[0]);
         let mut quality = numbers.judge_quality(is_haploid);
         let called_alleles = || alleles.iter().flatten().copied();
         if called_alleles().min() != called_alleles().max() {

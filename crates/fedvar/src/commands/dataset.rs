@@ -122,7 +122,7 @@ struct Definition {
     /// Confirms that the files cover whole genomes or all their targets, although their records do not show it.
     #[arg(long)]
     whole_genome: bool,
-    /// Accepts many people whose names are in another dataset of the site. If they are the same people, they count twice.
+    /// Accepts people whose names are in another dataset of the site. If they are the same people, they count twice.
     #[arg(long)]
     allow_shared_names: bool,
     /// Also reads each file that has a summary whole, to compare it with the summary.

@@ -118,6 +118,21 @@ fn may_be_related_to_run(carriers: &Carriers, person: u32, query: &Variant) -> b
     search.has_reached_bound()
 }
 
+/// Returns whether the clusters of `people` need more than the budget of a search. Only the service's own counts its work.
+pub fn exhausts_search(model: &Model, people: &[u32], query: &Variant) -> bool {
+    let create_allele = |variant: &Variant| Allele::new(variant, Some(&*SEQUENCE));
+    let Some(query_allele) = create_allele(query).filter(|_| !is_structural(query)) else { return false };
+    let (variants, clusters) =
+        list_clusters((model, &Carriers::new(model)), people, Interval::WHOLE_CONTIG, Some(query));
+    let alleles = variants.iter().map(|nearby| create_allele(&nearby.variant).unwrap()).collect_vec();
+    let mut search = CompositeSearch::new(Target::Variant(&query_allele), &alleles, Some(&*SEQUENCE));
+    clusters.into_iter().any(|Cluster { indexes, person }| {
+        let members = indexes.into_iter().map(|allele_index| CarriedAllele { allele_index, phase: None });
+        search.find_related_alleles(members.collect(), person.map_or(Owner::Unknown, |_| Owner::Person));
+        search.is_exhausted()
+    })
+}
+
 pub fn has_variant_composite(model: &Model, people: &[u32], query: &Variant) -> bool {
     if is_structural(query) {
         return false;

@@ -10,7 +10,7 @@ use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail::{self, Count, Exists, Records};
 use serde_json::{Value, json};
 
-use super::composites::{RegionConditions, has_region_composite, has_variant_composite};
+use super::composites::{RegionConditions, exhausts_search, has_region_composite, has_variant_composite};
 use super::federation::{Dataset, PAUSED_SITE_INDEX, get_status, lift_variant};
 use super::fields::{Evidence, build_count_fields, build_verdict_fields, compute_carrier_frequency, merge_fields};
 use super::filter::has_same_type;
@@ -481,9 +481,11 @@ impl<'a> Oracle<'a> {
             && !has_lookup(|lookup| lookup.counts.called_sample_count > 0);
         let related_lookups = self.list_related_lookups(query);
         let has_composite = self.cohorts.iter().any(|cohort| {
-            cohort
-                .map_variant(query)
-                .is_some_and(|query| has_variant_composite(&cohort.dataset.model, &cohort.people, &query))
+            let (model, people) = (&cohort.dataset.model, &cohort.people);
+            cohort.map_variant(query).is_some_and(|query| {
+                has_variant_composite(model, people, &query)
+                    || self.question.has_search_budget && exhausts_search(model, people, &query)
+            })
         });
         let mut evidence = Evidence {
             has_hit,
