@@ -68,11 +68,13 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where
 - [load-driver](load-driver.md): A load driver for 50,000 queries/s
 - [manual-layout](manual-layout.md): The layout of the manual
+- [masked-pages](masked-pages.md): Withdrawn people are subtracted
 - [memory-by-range](memory-by-range.md): Memory by genome range
 - [models-of-0.5](models-of-0.5.md): What the models and fixtures had to learn
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload
+- [page-admission](page-admission.md): Which summary pages the cache keeps
 - [page-sign-in](page-sign-in.md): The page signs in with an authorization code and PKCE
 - [parallel-ci](parallel-ci.md): CI in parallel
 - [peak-tuning](peak-tuning.md): From the baseline to the peak target

@@ -26,7 +26,7 @@ async fn masked_pages_answer_without_a_read_until_the_next_withdrawal() {
     // The samples A, B and C in turn carry a variant at every hundredth position.
     let calls = [["0/0", "0/0\t0/1"], ["0/1", "0/0\t0/0"], ["0/0", "0/1\t0/0"]];
     let records = (1..=6000).map(|index| ("chr1", 100 * index, "A", "C", calls[index as usize % 3]));
-    site.write_file("data.vcf.gz", &format_vcf(records).replace("\tA\tB\n", "\tA\tB\tC\n"), "vcf.gz+tbi");
+    site.write_file("data.vcf.gz", format_vcf(records).replace("\tA\tB\n", "\tA\tB\tC\n"), "vcf.gz+tbi");
     let script =
         format!(r#"echo "$0" > files.tsv; "{EXECUTABLE}" summarize --manifest files.tsv --output summary --root ."#);
     run_script(&site.directory, &script, "data.vcf.gz");
