@@ -58,3 +58,42 @@ its response over TCP on loopback, an estimate. Reads, and not bytes, are then m
 The last ones are last because they wait for a core, on empty caches and in each wave of scans, and then for the largest site and the slow ones. The profile is flat: no function has over
 9% of its process. Masks lead at the workers (`StepCounter::add_change`, `read_gaps` and other sets, about 15%), tracks at the coordinators (`add_baseline`, 8%), and
 allocation and wakeups take 15% of both. The hot blocks did not fit their cache, so only 55% of the hot variants and `records` came from them.
+
+## Between the changes
+
+Each run had another virtual machine. All but the first had an older generation of CPU and lost much time to other tenants, so **reads and bytes compare, and times hardly do**. Seed 8101.
+
+| Commit | What is new | Rate; duration | Stolen | Reads; MB; MB of the largest site | Service CPU | Busy; partial | Worst p99 after 10 s |
+| --- | --- | --- | --- | --- | ---: | --- | --- |
+| `33ed72d2` | | 400/s; 70 s | 1% | 77; 3.2; 1.15 | 45 ms | 5%; 0 | 1,454 ms |
+| `bb7e67f1`, without LTO | RegionCounts pages, probes from cached pages, small pages kept, shared row counts | 400/s; 70 s | 22% | 50; 1.3; 0.64 | 47 ms | 16%; 0.4% | Infinite |
+| `f22f296e`, without LTO | Masked pages for rows | 400/s; 70 s | 13% | 53; 1.4; 0.64 | 43 ms | 8%; 0.3% | Infinite |
+| | | 1,000/s; 70 s | 3% | 30; 0.8; 0.38 | 24 ms | 19%; 0.07% | Infinite |
+| `1debbe57` | Masked counts, read-ahead, hot blocks updated in place, a limit for each site, paced scans, earlier hedges | 400/s; 60 s | 5% | 37; 1.6; 0.72 | 30 ms | 1.5%; 0 | 841 ms |
+| | The same on a starved machine | 400/s; 70 s | 68% | 14; 0.4; 0.16 | 29 ms | 96%; 0.01% | Infinite |
+| | | 1,000/s; 70 s | 40% | 9; 0.3; 0.12 | 16 ms | 43%; 0 | Infinite |
+
+The figures are for each query that was sent, so a refused query lowers them. No run had a wrong answer, a lost ID or a read above a cap.
+
+Two mistakes cost time. `lto = "off"`, chosen for quick builds, also stops inlining between a crate's codegen units: closures and `array::map` then led the profiles, and two runs showed no
+gain in CPU. And the runs had no baseline on their own machine. The starved machine was useful by accident: with about ten cores, scans and refused queries took the CPU, the limit for a site refused
+hot variants too, and only 453 interactive queries completed.
+
+### `1debbe57`, 400/s for 60 s
+
+| Subject | Measure | First 10 s | Afterwards |
+| --- | --- | --- | --- |
+| Whole | Busy; partial | 9%; 0 | 0; 0 |
+| | Service CPU for a query | 46 ms | 28 ms |
+| Median; p99, ms | Hot variant | 209; infinite | 7; 250 |
+| | Uniform variant | 720; infinite | 83; 476 |
+| | Hot region `count` | 1,076; infinite | 15; 545 |
+| | Hot `records` | 505; infinite | 15; 493 |
+| | Uniform region `count` | 1,790; infinite | 383; 734 |
+| | Uniform `records` | 2,492; infinite | 467; 841 |
+| | Scan, in the whole run | | 14,500; 23,200 |
+| Machine | Computing; kernel and network; disk | 42%; 24%; 1% | 27%; 12%; 1% |
+| | Idle; stolen | 22%; 12% | 56%; 4% |
+| | Runnable threads | 52 | 19 |
+
+After 10 s, the last ones wait for the slow sites, within 1.3 times the limit. Before, they wait for the largest site, whose limit gave all busy responses, and 13% of the service's time is the first touch of new memory.
