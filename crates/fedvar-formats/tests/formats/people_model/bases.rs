@@ -80,7 +80,8 @@ impl Model {
 
     /// Lines in files without blocks apply only if the person `is_covered`.
     fn get_base_state(&self, person: u32, position: u64, is_structural: bool, is_covered: bool) -> BaseState {
-        let files = || self.files.iter().filter(move |file| file.people.contains(&person));
+        let own_files = Vec::from_iter(self.files.iter().filter(|file| file.people.contains(&person)));
+        let files = || own_files.iter().copied();
         let has_small_blocks =
             files().any(|file| file.content.has_reference_blocks) && self.declares_structural != Some(true);
         // Only a file of one person applies to a contig on which it has no record.

@@ -1,6 +1,5 @@
 //! Random single-sample VCFs, gVCFs and multi-sample files, and the rules about their calls.
 
-use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use fedvar_genome::coverage::FileContent;
@@ -332,7 +331,7 @@ impl File {
     }
 
     pub fn is_single_sample(&self) -> bool {
-        self.people.iter().collect::<BTreeSet<_>>().len() == 1
+        self.people.first().is_some_and(|first| self.people.iter().all(|person| person == first))
     }
 
     /// Registration can read such a file as sites-only.
