@@ -39,6 +39,9 @@ const VALUE_PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 const EARLY_ROW_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 /// The step by which a default timeout grows while the service's own load delays a site.
 const TIMEOUT_EXTENSION_STEP: Duration = Duration::from_secs(1);
+/// The time in which a new plan can read a healthy site. With a short timeout, a tenth of that suffices.
+const MIN_NEW_PLAN_TIME: Duration = Duration::from_secs(1);
+const LATE_REPLACEMENT_REASON: &str = "a dataset of the site changed too late to be read within timeout_s";
 const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
 /// Stores result chunks, and the audit record that precedes them.
@@ -425,7 +428,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             if !self.merger.is_finished() {
                 self.wait_for_events(&mut events).await;
                 // The next plan can reuse the outputs that arrive together with a retirement.
-                events.sort_by_key(|event| matches!(event, Event::DatasetRetired));
+                events.sort_by_key(|event| matches!(event, Event::DatasetRetired { .. }));
                 events.drain(..).try_for_each(|event| self.handle_event(event))?;
                 continue;
             }
@@ -518,7 +521,11 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     fn handle_event(&mut self, event: Event) -> Result<(), ExecutionError> {
         let (task_index, min_margin, output) = match event {
             Event::Output { task_index, min_margin, output } => (task_index, min_margin, output),
-            Event::DatasetRetired => return Err(ExecutionError::DatasetRetired),
+            Event::DatasetRetired { site_index } if self.is_too_late_to_plan_again() => {
+                self.fail_site(site_index, SiteError::new(FailureClass::Unfinished, LATE_REPLACEMENT_REASON));
+                return Ok(());
+            }
+            Event::DatasetRetired { .. } => return Err(ExecutionError::DatasetRetired),
             Event::TooLarge(failure) => return Err(QueryError::too_large(failure).into()),
             Event::SiteFailed { site_index, error } => {
                 self.fail_site(site_index, error);
@@ -560,6 +567,13 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         }
         self.progress.update_site(&self.merger, dataset.site_index);
         Ok(())
+    }
+
+    /// Returns whether a new plan would have to read a complete site again, and lacks the time for that.
+    fn is_too_late_to_plan_again(&self) -> bool {
+        let is_outdated = |index| self.merger.is_complete(index) && self.dispatcher.has_new_dataset(index);
+        Instant::now() + MIN_NEW_PLAN_TIME.min(self.plan.timeout / 10) > self.deadline
+            && (0..self.plan.sites.len()).any(is_outdated)
     }
 
     fn fail_site(&mut self, site_index: usize, error: SiteError) {

@@ -60,7 +60,7 @@ const MAX_ATTEMPT_COUNT: u8 = 4;
 pub(crate) enum Event {
     Output { task_index: usize, min_margin: u64, output: TaskOutput },
     SiteFailed { site_index: usize, error: SiteError },
-    DatasetRetired,
+    DatasetRetired { site_index: usize },
     TooLarge(SizeFailure),
 }
 
@@ -199,6 +199,12 @@ impl<'a> Dispatcher<'a> {
     /// Returns whether the service's own load explains why tasks of the site have not ended.
     pub fn is_delayed_by_load(&self, site_index: usize) -> bool {
         self.directory.is_delayed_by_load(&self.plan.sites[site_index].site.id)
+    }
+
+    /// Returns whether a site has a dataset that is newer than the plan.
+    pub fn has_new_dataset(&self, site_index: usize) -> bool {
+        let (catalog, site) = (self.directory.ledger.get_local_catalog(), &self.plan.sites[site_index].site.id);
+        catalog.datasets.values().any(|dataset| dataset.site == *site && dataset.version > self.plan.catalog_version)
     }
 
     /// Returns the error of a site whose tasks have not ended, with `reason` before the last error of one of them.
@@ -402,7 +408,7 @@ impl<'a> Dispatcher<'a> {
         let is_site_unavailable = site_failure_count > 0
             && usize::from(task.site_failure_count) >= MIN_CONFIRMING_READER_COUNT.min(reader_count);
         match error {
-            TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired),
+            TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired { site_index }),
             TaskError::InvalidData(DataFailure::TooLarge(failure)) => events.push(Event::TooLarge(failure)),
             TaskError::InvalidData(_) => {
                 let dataset = &self.plan.get_task_dataset(attempt.task_index as usize).dataset;

@@ -375,7 +375,7 @@ async fn fetch_rows(
                     has_site_failed[site_index] = true;
                     is_pending[plan.sites[site_index].tasks.clone()].fill(false)
                 }
-                Event::DatasetRetired | Event::TooLarge(_) => is_pending.fill(false),
+                Event::DatasetRetired { .. } | Event::TooLarge(_) => is_pending.fill(false),
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::catalog::{CatalogChange, Site, Token};
 use fedvar_protocol::task::{SiteFailure, TaskError, WorkerFailure};
 use fedvar_protocol::tuning::QueryTuning;
 use itertools::Itertools;
@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use crate::answers::create_datasets;
-use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, assert_includes};
+use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, assert_includes, create_user};
 use crate::model::{ModelDataset, Record};
 
 #[tokio::test(start_paused = true)]
@@ -184,6 +184,31 @@ async fn dataset_that_is_replaced_near_the_deadline_leaves_the_other_sites_compl
             assert_eq!(document["result"], expected["result"]);
             assert_eq!(document["catalog_version"], expected["catalog_version"]);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_replacement_at_a_failing_site_leaves_a_site_with_a_new_dataset_complete() {
+    for waits_for_sites in [true, false] {
+        let cluster = Cluster::start(create_many_datasets()).await;
+        let token = Token { principal: create_user("alice"), expires_at_unix_s: u64::MAX };
+        cluster.change_catalog(CatalogChange::PutToken([0; 32], token.into())).await;
+        cluster.set_reaction(|_, site, _| match site {
+            "s1" => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
+            _ => Reaction::AnswerAfter(Duration::from_millis(900)),
+        });
+        let request =
+            json!({"kind": "count", "variant": "1:100:A:G", "timeout_s": 10, "wait_for_sites": waits_for_sites});
+        let id = cluster.start_query(request).await;
+        // The retries of `s1` are 0.8 s apart, so one meets the replacement before the deadline of 9.75 s.
+        for (delay_ms, id, site) in [(3000, "added", "s0"), (5900, "d1", "s1")] {
+            sleep(Duration::from_millis(delay_ms)).await;
+            cluster.register_dataset(ModelDataset::new(id, site, vec![Record::parse("1:100:A:G", "01")])).await;
+        }
+        let document = cluster.get_document(&id, LONG_WAIT).await;
+        // Only the last round of a waiting query is planned after the registrations.
+        let result = json!({"carrier_count": 29 + u32::from(waits_for_sites)});
+        assert_includes(&document, json!({"incomplete_sites": ["s1"], "result": result}));
     }
 }
 
