@@ -178,7 +178,9 @@ impl Plan {
             for &index in scope_indexes {
                 let (dataset, mut cost) = (&self.scope.datasets[index as usize], DatasetCost::default());
                 if let Some(layout) = &contig.layouts[index as usize] {
-                    let kind = if self.adds_counts(dataset) { self.echo.kind } else { QueryKind::Exists };
+                    // A count costs as much as an existence test, and reading each dataset's entry misses the cache.
+                    let lists_rows = self.echo.kind == QueryKind::Records && self.adds_counts(dataset);
+                    let kind = if lists_rows { QueryKind::Records } else { QueryKind::Exists };
                     cost.add_regions(dataset, layout, &regions, kind);
                     total.add_dataset(&cost);
                 }

@@ -32,6 +32,8 @@ const MAX_KEPT_READ_SIZE: u64 = 32 << 10;
 /// Its entries are so small that gigabytes of them would make each purge slow.
 const MAX_REGION_SUMS_PARTITION_SIZE: u64 = 24 << 20;
 const REGION_SUMS_PARTITION_DIVISOR: u64 = 64;
+/// Each probe of a region locks a shard for each of its datasets.
+const REGION_SUMS_SHARD_COUNT: usize = 32;
 /// The assumed mean size of an entry, from which the number of remembered evictions follows.
 const TYPICAL_ENTRY_SIZE: u64 = 8 << 10;
 /// A cache of 1% of the source bytes can hold all rows whose source is this many times their size.
@@ -115,10 +117,17 @@ impl Weighter<(LoadId, CacheKey), Entry> for EntryWeighter {
 type Partition = quick_cache::sync::Cache<(LoadId, CacheKey), Entry, EntryWeighter>;
 
 fn create_partition(capacity: u64) -> Partition {
-    let item_count = (capacity / TYPICAL_ENTRY_SIZE).clamp(64, 1 << 20) as usize;
     // An entry must fit in one shard of the table, and one index can take most of the capacity.
-    let options =
-        OptionsBuilder::new().shards(1).weight_capacity(capacity).estimated_items_capacity(item_count).build();
+    create_sharded_partition(capacity, 1)
+}
+
+fn create_sharded_partition(capacity: u64, shard_count: usize) -> Partition {
+    let item_count = (capacity / TYPICAL_ENTRY_SIZE).clamp(64, 1 << 20) as usize;
+    let options = OptionsBuilder::new()
+        .shards(shard_count)
+        .weight_capacity(capacity)
+        .estimated_items_capacity(item_count)
+        .build();
     let options = options.expect("both capacities are set");
     Partition::with_options(options, EntryWeighter, Default::default(), DefaultLifecycle::default())
 }
@@ -152,7 +161,7 @@ impl Cache {
             // A quarter of the cache is left to indexes and to the data that queries ask for.
             resident: ResidentStore::new(capacity / 4 * 3),
             main: create_partition(capacity - scan_capacity - recent_capacity - sums_capacity),
-            region_sums: create_partition(sums_capacity),
+            region_sums: create_sharded_partition(sums_capacity, REGION_SUMS_SHARD_COUNT),
             recent: create_partition(recent_capacity),
             scan: create_partition(scan_capacity),
             rows: create_partition(capacity),

@@ -33,7 +33,7 @@ impl BinSet {
 
     #[inline]
     fn overlaps(&self, other: &Self) -> bool {
-        (0..BIN_WORD_COUNT).any(|index| self.0[index] & other.0[index] != 0)
+        (0..BIN_WORD_COUNT).fold(0, |bits, index| bits | self.0[index] & other.0[index]) != 0
     }
 }
 
@@ -84,10 +84,28 @@ impl ContigFootprint {
         }
     }
 
+    #[inline]
+    fn find_bucket(&self, position: u64) -> usize {
+        ((position >> self.bucket_shift) as usize).min(self.bucket_offsets.len() - 1)
+    }
+
+    /// Loads the cache lines at which a search for `position` starts.
+    #[inline]
+    pub fn prefetch_bucket(&self, position: u64) {
+        let start = self.bucket_offsets[self.find_bucket(position)] as usize;
+        let get_end = |index: usize| self.intervals.get(index).map(|interval| interval.end);
+        std::hint::black_box((get_end(start), get_end(start + 4)));
+    }
+
+    #[inline]
+    pub fn shares_bin(&self, bins: &BinSet) -> bool {
+        self.bins.overlaps(bins)
+    }
+
     /// Returns the intervals that end at `position` or later. A search of an exome's would miss the cache six times.
     #[inline]
     fn list_intervals_from(&self, position: u64) -> &[Interval] {
-        let bucket = ((position >> self.bucket_shift) as usize).min(self.bucket_offsets.len() - 1);
+        let bucket = self.find_bucket(position);
         let start = self.bucket_offsets[bucket] as usize;
         let end = self.bucket_offsets.get(bucket + 1).map_or(self.intervals.len(), |&offset| offset as usize);
         &self.intervals[start + self.intervals[start..end].partition_point(|interval| interval.end < position)..]
@@ -96,7 +114,9 @@ impl ContigFootprint {
     /// Returns `interval` without the bases at its ends that are outside the footprint.
     pub fn clip_interval(&self, interval: Interval) -> Option<Interval> {
         let intervals = self.list_intervals_from(interval.start);
-        let intervals = &intervals[..intervals.partition_point(|own| own.start <= interval.end)];
+        let later_intervals = self.list_intervals_from(interval.end);
+        let has_last_base = later_intervals.first().is_some_and(|own| own.start <= interval.end);
+        let intervals = &intervals[..intervals.len().checked_sub(later_intervals.len())? + usize::from(has_last_base)];
         intervals.first()?.enclose(*intervals.last()?).intersect(interval)
     }
 
@@ -127,6 +147,12 @@ mod tests {
             for position in starts.iter().flat_map(|start| start - 1..start + 12).chain([500_000, 9_000_000]) {
                 let expected = &intervals[intervals.partition_point(|interval| interval.end < position)..];
                 assert_eq!(footprint.list_intervals_from(position), expected, "{position} in {intervals:?}");
+                for region in
+                    [0, 5, 19, 100, 12_000, 3_000_000].map(|length| Interval::new(position, position + length))
+                {
+                    let expected = intervals.iter().filter_map(|own| own.intersect(region)).reduce(Interval::enclose);
+                    assert_eq!(footprint.clip_interval(region), expected, "{region:?} in {intervals:?}");
+                }
             }
         }
     }

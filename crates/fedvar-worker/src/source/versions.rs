@@ -149,6 +149,14 @@ impl FileVersions {
         self.confirmation_times[id.file_number as usize][id.kind as usize].measure_age(now)
     }
 
+    /// Loads the cache lines of [`Self::has_changed_object`], and of the age of a dataset's summary.
+    #[inline]
+    pub fn prefetch_summary_state(&self) {
+        let time = self.confirmation_times[0][ObjectKind::Summary as usize].0.load(Ordering::Relaxed);
+        std::hint::black_box((time, self.main_kind, self.has_changed_object()));
+    }
+
+    #[inline]
     pub fn has_changed_object(&self) -> bool {
         self.changed_objects.has_object.load(Ordering::Acquire)
     }

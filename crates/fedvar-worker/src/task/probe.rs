@@ -10,7 +10,7 @@ use fedvar_protocol::probe::{ProbeDatasets, ProbeTarget, SiteProbe, VariantProbe
 
 use super::region_sums::RegionSummer;
 use crate::dataset::LoadedDataset;
-use crate::dataset::compiled::CompiledDataset;
+use crate::dataset::compiled::{CompiledDataset, prefetch_datasets};
 use crate::dataset::footprint::BinSet;
 use crate::dataset::store::needs_reload;
 use crate::resident::maintenance::has_background_confirmations;
@@ -54,9 +54,13 @@ pub(crate) fn probe_datasets(worker: &Arc<Worker>, request: &ProbeDatasets) -> V
     let (datasets, now) = (worker.datasets.read_datasets(), Instant::now());
     let (compiled_sites, mut versions) = (datasets.get_compiled_sites().read(), &versions[..]);
     let (compiled_contig, mut new_sites) = (compiled_sites.get_contig(&target.contig), Vec::new());
-    let mut probes = Vec::with_capacity(dataset_counts.len());
-    for versions in dataset_counts.iter().map_while(|&count| versions.split_off(..count as usize)) {
-        if let Some(site) = compiled_contig.and_then(|contig| contig.get(versions)) {
+    let site_versions = dataset_counts.iter().map_while(|&count| versions.split_off(..count as usize));
+    let sites =
+        Vec::from_iter(site_versions.map(|versions| (versions, compiled_contig.and_then(|sites| sites.get(versions)))));
+    prefetch_datasets(sites.iter().filter_map(|&(_, site)| site), target, &target_bins);
+    let mut probes = Vec::with_capacity(sites.len());
+    for (versions, site) in sites {
+        if let Some(site) = site {
             probes.push(prober.probe_site(site, now));
             continue;
         }
@@ -115,7 +119,7 @@ impl Prober<'_> {
                 false => probe.datasets.push((index, result)),
             }
         } else {
-            let sums = self.region_summer.as_mut()?.sum_dataset(dataset, contig_number)?;
+            let sums = self.region_summer.as_mut()?.sum_dataset(compiled)?;
             **probe.sums.get_or_insert_default() += &sums;
         }
         self.answered_count += 1;
@@ -175,7 +179,7 @@ fn adds_counts(dataset: &LoadedDataset, variant: &VariantProbe) -> bool {
 /// Returns the age of the confirmation of the dataset's summary, or `None` if it is time for a task to renew that.
 #[inline]
 pub(super) fn find_data_age_ms(site: &SiteAccess, dataset: &LoadedDataset, now: Instant) -> Option<u64> {
-    if dataset.versions.has_changed_object() || !dataset.has_dataset_summary() {
+    if dataset.versions.has_changed_object() || dataset.versions.main_kind != ObjectKind::Summary {
         return None;
     }
     let age = dataset.versions.get_age_at(ObjectKind::Summary.identify(0), now);

@@ -14,6 +14,8 @@ use super::probe::create_evaluator;
 use super::pseudoautosomal::list_regions_on_x;
 use crate::cache::CacheKey;
 use crate::dataset::LoadedDataset;
+use crate::dataset::compiled::CompiledDataset;
+use crate::dataset::footprint::ContigFootprint;
 use crate::source::summary::cached::answer_from_cached_pages;
 use crate::source::versions::DatasetAccess;
 use crate::worker::Worker;
@@ -33,12 +35,12 @@ pub(crate) struct RegionKey {
 }
 
 fn create_key(
-    (dataset, contig_number): (&LoadedDataset, u32),
+    (footprint, contig_number): (&ContigFootprint, u32),
     region: Interval,
     options: &EvaluationOptions,
 ) -> Option<RegionKey> {
     let (totals, is_existence_test) = (options.select_totals().ok()?, options.is_existence_test);
-    let interval = dataset.contigs[contig_number as usize].footprint.get()?.clip_interval(region)?;
+    let interval = footprint.clip_interval(region)?;
     Some(RegionKey { contig_number, interval, is_clipped: interval != region, totals, is_existence_test })
 }
 
@@ -59,11 +61,12 @@ impl<'a> RegionSummer<'a> {
         Self { worker, probe, operation, remaining_size: if probe.evaluates_pages { MAX_PROBE_SIZE } else { 0 } }
     }
 
-    /// Returns `None` if `dataset` needs a task. The caller confirms the version of its summary.
-    pub fn sum_dataset(&mut self, dataset: &LoadedDataset, contig_number: u32) -> Option<DatasetSums> {
+    /// Returns `None` if the dataset needs a task. The caller confirms the version of its summary.
+    pub fn sum_dataset(&mut self, compiled: &CompiledDataset) -> Option<DatasetSums> {
+        let (dataset, contig_number) = (&*compiled.dataset, compiled.contig_number);
         let (worker, RegionProbe { interval, options, required_detail, .. }) = (self.worker, self.probe);
         (dataset.definition.max_detail >= *required_detail).then_some(())?;
-        let key = create_key((dataset, contig_number), *interval, options)?;
+        let key = create_key((&compiled.footprint, contig_number), *interval, options)?;
         if let Some(sums) = worker.cache.get_value(dataset, CacheKey::RegionSums(key)) {
             return Some(*sums);
         }
@@ -109,7 +112,9 @@ pub(super) fn keep_region_sums(access: &DatasetAccess, task: &Task, answer: &Tas
     let (worker, dataset) = (&access.site.worker, &*access.dataset);
     let is_whole = task.is_only_task && region == selection.interval && task.people.is_everybody();
     (is_whole && !access.get_cache_ttl().is_zero()).then_some(())?;
-    let key = create_key((dataset, dataset.find_contig_number(&task.contig)?), region, &task.options)?;
+    let contig_number = dataset.find_contig_number(&task.contig)?;
+    let footprint = dataset.contigs[contig_number as usize].footprint.get()?;
+    let key = create_key((footprint, contig_number), region, &task.options)?;
     insert_sums(worker, dataset, key, DatasetSums::from_region_hit(answer, key.is_existence_test)?);
     Some(())
 }
