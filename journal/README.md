@@ -42,6 +42,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [fault-check-capacity](fault-check-capacity.md): An independent fault check after the work on capacity, tails and recovery
 - [fault-check-segments](fault-check-segments.md): An independent fault check of segments, summaries and hot blocks
 - [file-path](file-path.md): The cost of a query on unmodified files
+- [fixed-costs](fixed-costs.md): The cost of a task, a read and a probed dataset
 - [floods](floods.md): Floods: pacing heavy users
 - [full-federation](full-federation.md): Computing 1.5 PB on demand
 - [fuzzing](fuzzing.md): Fuzzing the parsers
@@ -81,6 +82,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [placement](placement.md): Which reader gets a task
 - [planning](planning.md): Planning: byte ranges at the worker, ownership by normalized position
 - [possibly-rare-variants](possibly-rare-variants.md): Variants that are common only among the examined
+- [probed-pages](probed-pages.md): A probe counts a region from cached pages
 - [protein-changes](protein-changes.md): A protein change is compared by the protein that it gives
 - [query-cost](query-cost.md): 2,000 interactive queries a second
 - [questions](questions.md): Checking and timing the questions
