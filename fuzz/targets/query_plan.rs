@@ -14,7 +14,7 @@ use fedvar_genome::strand::reverse_complement;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Principal, Role, Site};
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
 use fedvar_protocol::evidence_version::EvidenceVersion;
-use fedvar_query::{ErrorKind, plan_standalone};
+use fedvar_query::{ErrorKind, QueryError, plan_standalone};
 use fedvar_reference::ReferenceStore;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -90,6 +90,12 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
         std::fs::write(directory.path().join(name), text).unwrap();
         format!("file://{}/{name}", directory.path().display())
     };
+    let base_count = 2 * GENE_BASES.len();
+    let format_index_line = |name: &&str| {
+        let offset = fasta.find(&format!(">{name}\n")).unwrap() + name.len() + 2;
+        format!("{name}\t{base_count}\t{offset}\t{base_count}\t{}\n", base_count + 1)
+    };
+    write_file("reference.fa.fai", CONTIG_NAMES.iter().map(format_index_line).collect());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let references = ReferenceStore::new(directory.path().join("cache"));
     let reference = runtime.block_on(references.pin_reference(&write_file("reference.fa", fasta))).unwrap();
@@ -126,13 +132,22 @@ fn build_request(selector: u8, text: &str) -> Option<Value> {
     Some(request)
 }
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let Some((&selector, text)) = input.split_first() else { return };
-    let request = str::from_utf8(text).ok().and_then(|text| build_request(selector, text));
-    let Some(request) = request.and_then(|request| serde_json::from_value(request).ok()) else { return };
+/// Returns `None` if `text` gives no request.
+fn plan_request(selector: u8, text: &str) -> Option<Result<(), QueryError>> {
+    let request = serde_json::from_value(build_request(selector, text)?).ok()?;
     let Fixture { runtime, references, catalog, .. } = &*FIXTURE;
     let principal = Principal { user: "user".into(), role: Role::Researcher, groups: Vec::new() };
-    if let Err(error) = runtime.block_on(plan_standalone(&request, &principal, catalog, references)) {
+    Some(runtime.block_on(plan_standalone(&request, &principal, catalog, references)).map(drop))
+}
+
+/// A fixture that refuses every request would hide the planner.
+fn check_fixture() {
+    (1..=6).for_each(|number| plan_request(0, &format!("GENE{number} p.Trp6Leu")).unwrap().unwrap());
+}
+
+libfuzzer_sys::fuzz_target!(init: check_fixture(), |input: &[u8]| {
+    let Some((&selector, text)) = input.split_first() else { return };
+    if let Some(Err(error)) = str::from_utf8(text).ok().and_then(|text| plan_request(selector, text)) {
         assert!(error.kind != ErrorKind::Internal, "{error}");
     }
 });
