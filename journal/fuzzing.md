@@ -48,3 +48,16 @@ code ran for 900 s more under AddressSanitizer. None found a fault.
 | `variant_file` | 2.5 million | 8,665 | 0.3 million |
 | `summary` | 5.5 million | 5,950 | |
 | `query_text` | 32.0 million | 1,827 | |
+
+## Protein changes and planning
+
+`protein_target` imitates the planner's steps, so it never reached `build_plan`. `query_plan` sends any request through validation and the real planner, on six genes of both strands, on chr1, X and chrM,
+each with a second transcript that does not map. A panic or an internal error is a finding. Its catalog has no chain, no identifiers and no human assembly, so it does not reach lifting or the pseudoautosomal regions.
+It is behind the feature `planner`, because the lints of `fuzz/` would otherwise check most of the service a second time.
+
+| Target | Inputs in 600 s | Edges | Findings |
+| --- | --- | --- | --- |
+| `query_plan` | 4.6 million | 15,390 | None |
+| `protein_target`, without its two former exemptions | 10.5 million | 6,029 | None |
+
+Both were built at optimization level 1.

@@ -10,7 +10,24 @@ answer, took at most 0.6 s, and used 4 CPU s, with a debug build on a busy machi
 
 A confirmation still reads the whole sheet. A one-byte check would need a validator, and a sheet is pinned without one so that replicas can differ.
 
-**Still open.** The first query after a registration or a worker's restart builds the table, and can be partial. Building it in advance needs the columns' declarations, which
-only queries bring to a worker, and would hold every sheet's values in memory without a query.
+## The first query
 
-**Tests.** `test_unchanged_sheet_is_confirmed_and_not_parsed_again`, and `test_sheet_is_parsed_before_the_first_query`, which is expected to fail.
+The first query after a registration or a worker's restart builds the table, and was partial at the default timeout of 10 s, although every site was healthy.
+
+| Option | Result |
+| --- | --- |
+| Build the table in advance | It needs the columns' declarations, which only queries bring to a worker, and would hold every sheet's values in memory without a query. A query just after a restart would still wait. |
+| Add 1 s to the default timeout for each 10,000 people and decoding thread | Too short: three workers on 8 cores report 24 threads. |
+| The same for every four threads, or for the largest sheet | Chosen. |
+
+The tester's 40 sites gave these first answers, on 8 cores of a machine with a load above 100. The first build is a release build, and the others are debug builds.
+
+| Default timeout | Answer |
+| --- | --- |
+| 10 s | 23 sites incomplete |
+| 22 s | 20 sites incomplete |
+| 60 s | Complete after 26 s |
+
+**Cost.** The first query is no faster. Any query with `people` or `group_by` waits that much longer for a site that is slow and still answers, unless it sets `timeout_s`.
+
+**Tests.** `test_unchanged_sheet_is_confirmed_and_not_parsed_again`, and `default_timeout_lasts_until_a_large_sheet_is_generalized` in `fedvar-query`.

@@ -15,6 +15,8 @@ use crate::QueryError;
 
 /// Half of what one thread reaches on a sheet with 13 ICD codes for each person.
 const GENERALIZED_PEOPLE_PER_SECOND: u64 = 10_000;
+/// Sheets share the decoding threads with other queries, and workers can share their cores.
+const THREADS_PER_SHEET_THREAD: u32 = 4;
 
 impl Planner<'_> {
     pub(super) async fn build_people_query(
@@ -47,7 +49,7 @@ impl Planner<'_> {
         }
         let datasets = plan.scope.datasets.iter().filter(|dataset| !dataset.queryable_columns.is_empty());
         let person_counts = datasets.map(|dataset| u64::from(dataset.sample_count));
-        let thread_count = u64::from(self.decode_thread_count.unwrap_or(1).max(1));
+        let thread_count = u64::from((self.decode_thread_count.unwrap_or(0) / THREADS_PER_SHEET_THREAD).max(1));
         // One thread generalizes a whole sheet.
         let person_count = (person_counts.clone().sum::<u64>() / thread_count).max(person_counts.max().unwrap_or(0));
         Duration::from_secs(person_count / GENERALIZED_PEOPLE_PER_SECOND).min(LARGE_PLAN_TIMEOUT)
