@@ -380,6 +380,14 @@ impl ContigCoverage {
         self.interval_lists.iter().filter_map(find_edge).min().unwrap_or(MAX_POSITION)
     }
 
+    /// Returns a bit for each list of intervals that has `position`, or `None` if there are too many. Variants that cross
+    /// no edge have equal coverage if their types and these bits are equal.
+    pub(crate) fn compute_membership(&self, position: u64) -> Option<u64> {
+        let add_list =
+            |bits, list: &Vec<Interval>| bits << 1 | u64::from(overlaps_any(list, Interval::new(position, position)));
+        (self.interval_lists.len() <= u64::BITS as usize).then(|| self.interval_lists.iter().fold(0, add_list))
+    }
+
     /// Returns a coverage that is the same for every span that overlaps `interval`.
     ///
     /// Such a span overlaps an interval further out only if it overlaps the nearest one on that side.
@@ -399,11 +407,6 @@ impl ContigCoverage {
             has_version_4_blocks: self.has_version_4_blocks,
             structural_gaps: Vec::new(),
         }
-    }
-
-    /// Returns whether [`Self::append`] would change nothing.
-    pub(crate) fn ends_like(&self, next: &Self) -> bool {
-        self.interval_lists.iter().zip(&next.interval_lists).all(|(list, next_list)| list.last() == next_list.last())
     }
 
     /// Adds `next`, the same coverage clipped to the interval that follows this one's.

@@ -78,7 +78,9 @@ impl CountLanes {
 
     #[inline(always)]
     pub fn add_multiple(&mut self, lanes: Self, factor: i32) {
-        *self += Self(lanes.0.map(|lane| lane.wrapping_mul(factor)));
+        for (sum, lane) in self.0.iter_mut().zip(&lanes.0) {
+            *sum = sum.wrapping_add(lane.wrapping_mul(factor));
+        }
     }
 
     /// Returns `None` if a lane is negative or too large.
@@ -97,19 +99,23 @@ impl CountLanes {
 
     #[inline(always)]
     fn decode(bytes: &[u8; PACKED_SIZE]) -> Self {
-        let [first, second, third, fourth, short_bytes @ ..] = bytes;
-        let decode_lane = |index| match short_bytes.as_chunks().0.get(index) {
-            Some(&bytes) => u16::from_le_bytes(bytes).into(),
-            None => i32::from_le_bytes([*first, *second, *third, *fourth]),
-        };
-        Self(std::array::from_fn(decode_lane))
+        let mut lanes = [read_first_word(bytes).cast_signed(); LANE_COUNT];
+        for (lane, bytes) in lanes.iter_mut().zip(bytes[UNPACKED_MARKER.len()..].as_chunks().0) {
+            *lane = u16::from_le_bytes(*bytes).into();
+        }
+        Self(lanes)
     }
+}
+
+#[inline(always)]
+fn read_first_word(&[first, second, third, fourth, ..]: &[u8; PACKED_SIZE]) -> u32 {
+    u32::from_le_bytes([first, second, third, fourth])
 }
 
 impl AddAssign for CountLanes {
     #[inline(always)]
     fn add_assign(&mut self, other: Self) {
-        self.0 = std::array::from_fn(|index| self.0[index].wrapping_add(other.0[index]));
+        self.add_multiple(other, 1);
     }
 }
 
@@ -159,7 +165,7 @@ impl<'a> RowCounts<'a> {
 pub(crate) fn visit_counts<T>(bytes: &[u8], offset: usize, visit: impl FnOnce(RowCounts<'_>) -> T) -> Option<T> {
     let input = bytes.get(offset..)?;
     match input.first_chunk::<PACKED_SIZE>() {
-        Some(bytes) if !bytes.starts_with(&UNPACKED_MARKER) => {
+        Some(bytes) if read_first_word(bytes) != u32::from_le_bytes(UNPACKED_MARKER) => {
             Some(visit(RowCounts::Packed(CountLanes::decode(bytes))))
         }
         _ => Some(visit(RowCounts::Other(&decode_counts(&mut input.strip_prefix(&UNPACKED_MARKER)?)?))),

@@ -395,3 +395,40 @@ impl TrackCursor {
         Some(next_position)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn steps_and_corrections_of_every_encoded_size_are_read_back() {
+        let (mut random, mut encoder) = (StdRng::seed_from_u64(1), TrackEncoder::new(Callability::NO_CALL, 1));
+        let (mut position, mut steps, mut corrections) = (1, Vec::new(), Vec::new());
+        for _ in 0..5000 {
+            position += [1, 1, 2, 63, 64, 127, 128, 20_000].choose(&mut random).unwrap();
+            let change = [1, 31, 32, 63, 64, 4095, 4096, 8191, 8192, 1 << 21].choose(&mut random).unwrap();
+            let (change, distance) =
+                (if random.random() { *change } else { -change }, random.random_range(1..4) * 21 - 20);
+            encoder.write_change(position, change.into());
+            encoder.write_correction(position, distance, change.into());
+            steps.push((position, change));
+            corrections.push((position, distance, change));
+        }
+        let mut bytes = Vec::new();
+        encoder.append_track(0, &mut bytes);
+        let tracks = Tracks { interval: Interval::new(1, position), bytes: bytes.into() };
+        let (mut cursor, mut read_steps, mut read_corrections) =
+            (tracks.create_cursors().unwrap().remove(0), vec![], vec![]);
+        for start in (1..position).step_by(1000) {
+            let starts = Interval::new(start, start + 1000);
+            cursor.visit_steps(&tracks, starts.end, |position, change| read_steps.push((position, change))).unwrap();
+            let visit = |position, distance, change| read_corrections.push((position, distance, change));
+            cursor.visit_corrections(&tracks, starts, starts.end, visit).unwrap();
+        }
+        assert_eq!((read_steps, read_corrections), (steps, corrections));
+    }
+}

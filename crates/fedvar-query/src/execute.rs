@@ -198,7 +198,7 @@ async fn run_own_tasks(
     let view = match state.round {
         // The rows of a hot block are summed over sites.
         Some(_) => None,
-        None => directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await,
+        None => directory.hot_blocks.open_view(plan, directory).await,
     };
     let context = match !plan.has_open_tasks() || view.as_ref().is_some_and(HotView::has_all_datasets) {
         true => context,

@@ -4,6 +4,8 @@
 
 use fedvar_genome::variant_type::TypeSet;
 
+use crate::coverage::ContigCoverage;
+
 /// Longer classes are those of common variants, and hardly repeat.
 const MAX_CLASSES_SIZE: usize = size_of::<ClassKey>() - size_of::<u8>() - size_of::<TypeSet>();
 const SLOT_BIT_COUNT: u32 = 9;
@@ -46,28 +48,36 @@ impl ClassKey {
 /// A direct-mapped cache of the offsets of counts in one [`crate::RowBatch`].
 pub(super) struct ClassCache {
     keys: [ClassKey; 1 << SLOT_BIT_COUNT],
-    offsets: [usize; 1 << SLOT_BIT_COUNT],
+    offsets: [u32; 1 << SLOT_BIT_COUNT],
     /// The variants that end up to here have the coverage with which the counts were computed.
     pub last_position: u64,
+    /// See [`ContigCoverage::compute_membership`].
+    membership: Option<u64>,
 }
 
 impl ClassCache {
     pub fn new() -> Self {
-        Self { keys: [ClassKey(0); _], offsets: [0; _], last_position: 0 }
+        Self { keys: [ClassKey(0); _], offsets: [0; _], last_position: 0, membership: None }
     }
 
+    /// Moves on to the variants from `position` up to the next edge of `coverage`. The targets of an exome are covered
+    /// alike, and so keep the entries.
     #[cold]
-    pub fn clear(&mut self, last_position: u64) {
-        (self.keys, self.last_position) = ([ClassKey(0); _], last_position);
+    pub fn start_run(&mut self, coverage: &ContigCoverage, position: u64) {
+        let membership = coverage.compute_membership(position);
+        if membership.is_none() || membership != self.membership {
+            self.keys.fill(ClassKey(0));
+        }
+        (self.last_position, self.membership) = (coverage.find_next_edge(position), membership);
     }
 
     #[inline(always)]
     pub fn get_offset(&self, key: ClassKey) -> Option<usize> {
-        (self.keys[key.compute_slot()] == key).then(|| self.offsets[key.compute_slot()])
+        (self.keys[key.compute_slot()] == key).then(|| self.offsets[key.compute_slot()] as usize)
     }
 
     #[inline(always)]
     pub fn insert_offset(&mut self, key: ClassKey, offset: usize) {
-        (self.keys[key.compute_slot()], self.offsets[key.compute_slot()]) = (key, offset);
+        (self.keys[key.compute_slot()], self.offsets[key.compute_slot()]) = (key, offset as u32);
     }
 }

@@ -86,7 +86,7 @@ impl<'a> RowPacker<'a> {
         self.has_carrier |= lanes.get_carrier_count() > 0;
         if let Some(key) = key.filter(|_| !self.table.has_group()) {
             if span.start > self.cache.last_position {
-                self.cache.clear(self.coverage.find_next_edge(span.start));
+                self.cache.start_run(self.coverage, span.start);
             }
             if span.end <= self.cache.last_position {
                 self.cache.insert_offset(key, offset);

@@ -1,6 +1,5 @@
 //! Answers a region for each dataset from consecutive merged blocks.
 
-use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::ops::Range;
 
@@ -11,6 +10,7 @@ use fedvar_genome::variant_type::TypeSet;
 
 use super::composites::NearbyAlleles;
 use super::{MergedBlock, Part};
+use crate::baseline::Baseline;
 use crate::composite_query::{CompositeQuery, list_region_edges};
 use crate::coverage::Coverage;
 use crate::row_counts::RowCounts;
@@ -74,6 +74,22 @@ impl RegionCounts {
         has_genotypes: false,
         has_missing_base: false,
     };
+}
+
+impl Part {
+    /// Returns the coverage of `interval`, its covered people, and whether there are others.
+    fn measure_coverage(&self, interval: Interval) -> (Coverage, u32, bool) {
+        let Baseline { coverage, person_counts, .. } = &*self.baseline;
+        let (mut covered_count, mut has_uncovered_people) = (0, false);
+        for (stratum, &person_count) in (0..).zip(person_counts).filter(|(_, count)| **count > 0) {
+            match coverage.cover_variant(stratum, interval, TypeSet::ALL).is_covered {
+                true => covered_count += person_count,
+                false => has_uncovered_people = true,
+            }
+        }
+        let has_people = |stratum: usize| person_counts.get(stratum) > Some(&0);
+        (coverage.measure_coverage(interval, TypeSet::ALL, has_people), covered_count, has_uncovered_people)
+    }
 }
 
 impl MergedBlock {
@@ -169,24 +185,13 @@ impl<'a> MergedRegion<'a> {
         if counts.variant_count == 0 {
             self.examine_miss(part_indexes, &mut counts)?;
         }
-        let mut parts = self.list_parts(part_indexes);
-        let Some(Part { baseline, .. }) = parts.next() else {
-            return Some(RegionCounts::SILENT);
-        };
-        let mut coverage = Cow::Borrowed(&baseline.coverage);
-        for Part { baseline: next_baseline, .. } in parts {
-            if !coverage.ends_like(&next_baseline.coverage) {
-                coverage.to_mut().append(&next_baseline.coverage);
-            }
-        }
-        let has_people = |stratum: usize| baseline.person_counts.get(stratum) > Some(&0);
-        counts.coverage = coverage.measure_coverage(interval, TypeSet::ALL, has_people);
-        for (stratum, &person_count) in (0..).zip(&baseline.person_counts).filter(|(_, count)| **count > 0) {
-            match coverage.cover_variant(stratum, interval, TypeSet::ALL).is_covered {
-                true => counts.sample_count += person_count,
-                false if counts.allele_count > 0 => return None,
-                false => {}
-            }
+        // The region overlaps each block, so each part's coverage holds for all of it, unless a withdrawal has refined one.
+        let mut coverages = self.list_parts(part_indexes).map(|part| part.measure_coverage(interval));
+        let Some(coverage) = coverages.next() else { return Some(RegionCounts::SILENT) };
+        let has_uncovered_people;
+        (counts.coverage, counts.sample_count, has_uncovered_people) = coverage;
+        if coverages.any(|other| other != coverage) || (has_uncovered_people && counts.allele_count > 0) {
+            return None;
         }
         let mut saturated_intervals = self.list_parts(part_indexes).flat_map(|part| &part.saturated_intervals);
         counts.carrier_count = match counts.allele_count {

@@ -28,7 +28,8 @@ const REJECTION_INTERVAL_COUNT: u32 = 16;
 /// A block keeps the unused part of a replaced dataset for at most this long, while it waits for its next load.
 const MAX_OUTDATED_DURATION: Duration = Duration::from_secs(5);
 const MAX_SLOT_COUNT: usize = 1 << 16;
-const MAX_QUEUED_LOAD_COUNT: usize = 32;
+/// Ten genes with the regions around them have about 80 blocks.
+const MAX_QUEUED_LOAD_COUNT: usize = 128;
 
 pub(crate) struct LoadRequest {
     pub key: BlockKey,

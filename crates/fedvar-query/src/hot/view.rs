@@ -13,15 +13,16 @@ use super::cache::REGION_SCORE;
 use super::scope::{ScopeSources, list_cacheable_datasets};
 use super::{BLOCK_SHIFT, BlockKey, HotBlock, HotBlocks, SourcePart};
 use crate::answer::RowEncoder;
+use crate::dispatch::ReaderDirectory;
 use crate::merge::Merger;
 use crate::plan::{Plan, PlannedDataset, select_hot_totals};
 
 /// A longer region neither uses hot blocks nor makes any block hot.
 const MAX_BLOCK_COUNT: u64 = 12;
 
-const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
-/// The tasks for rows are those of the load, so they would take as long, and slow it down.
-const MAX_ROW_LOAD_WAIT: Duration = Duration::from_secs(4);
+const SHORT_LOAD_WAIT: Duration = Duration::from_secs(1);
+/// For a query whose own tasks would repeat those of the load or queue behind them, and so take as long.
+const LONG_LOAD_WAIT: Duration = Duration::from_secs(4);
 /// The probe of a variant has the score 1 for this many datasets.
 const PROBED_DATASETS_PER_SCORE: usize = 256;
 /// In a shorter region somebody is usually no carrier, so its count would need the workers after the wait.
@@ -79,19 +80,30 @@ fn find_interval(plan: &Plan) -> Result<Interval, Unsupported> {
     }
 }
 
-/// Returns the score of a region if half of the datasets of `plan` need a task, and proportionally less otherwise.
-fn compute_task_score(plan: &Plan) -> u32 {
-    let task_count = plan.tasks.len() - plan.probed_results.len();
-    let score = 2 * REGION_SCORE as usize * task_count / (task_count + plan.count_probed_datasets()).max(1);
-    score.min(REGION_SCORE as usize) as u32
-}
-
+/// A variant has the score of a region if half of its datasets need a task, and up to half of it for its probe.
 fn compute_score(plan: &Plan) -> u32 {
     if plan.target.loci[0].variant.is_none() {
         return REGION_SCORE;
     }
+    let task_count = plan.tasks.len() - plan.probed_results.len();
+    let task_score = 2 * REGION_SCORE as usize * task_count / (task_count + plan.count_probed_datasets()).max(1);
     let probe_score = (plan.scope.datasets.len() / PROBED_DATASETS_PER_SCORE).clamp(1, REGION_SCORE as usize / 2);
-    compute_task_score(plan).max(probe_score as u32)
+    (task_score.max(probe_score) as u32).min(REGION_SCORE)
+}
+
+/// Returns how long `plan` may wait for the running loads of `interval`, in place of its own tasks.
+fn select_load_wait(plan: &Plan, interval: Interval, directory: &ReaderDirectory) -> Option<Duration> {
+    let locus = &plan.target.loci[0];
+    // Somebody of a panel or an exome is nearly always no carrier, so their counts would need tasks after the wait.
+    let has_targets = || plan.scope.compile_contig(&plan.target.contigs[locus.contig_index as usize].key).has_targets;
+    if !plan.has_row_tasks() && locus.variant.is_none() && plan.echo.kind == QueryKind::Count && has_targets() {
+        None
+    } else if plan.has_row_tasks() || directory.has_long_backlog() {
+        Some(LONG_LOAD_WAIT.min(plan.timeout / 4))
+    } else {
+        let is_busy = directory.get_queue_delay() >= MIN_BUSY_QUEUE_DELAY;
+        (is_busy || interval.base_count() >= MIN_WAITING_COUNT_LENGTH).then(|| SHORT_LOAD_WAIT.min(plan.timeout / 8))
+    }
 }
 
 impl HotBlocks {
@@ -109,12 +121,8 @@ impl HotBlocks {
         (last_index - first_index < MAX_BLOCK_COUNT).then(|| (interval, (first_index..=last_index).map(create_key)))
     }
 
-    /// Counts the query of `plan`, and starts the loads that are due.
-    ///
-    /// If all missing blocks are being loaded, a region waits for them, because its own tasks would repeat that work.
-    /// A variant is faster without the wait, unless tasks have a `queue_delay`, which its own would add to. Only rows
-    /// wait if a probe has answered most datasets.
-    pub async fn open_view<'a>(&'a self, plan: &'a Plan, queue_delay: Duration) -> Option<HotView<'a>> {
+    /// Counts the query of `plan`, and starts the loads that are due. It can wait if all missing blocks are being loaded.
+    pub async fn open_view<'a>(&'a self, plan: &'a Plan, directory: &ReaderDirectory) -> Option<HotView<'a>> {
         let (interval, keys) = self.locate_blocks(plan)?;
         let (keys, score) = (Vec::from_iter(keys), compute_score(plan));
         let mut blocks = Vec::from_iter(keys.iter().map(|key| self.open_block(plan, key, interval, score)));
@@ -126,23 +134,19 @@ impl HotBlocks {
         for (block, key) in blocks.iter_mut().zip(&keys).filter(|_| plan.has_row_tasks()) {
             block.take_if(|block| block.sources.lacks_dataset(block.age_ms) && self.find_load(key).is_some());
         }
-        let is_expensive = interval.base_count() >= MIN_WAITING_COUNT_LENGTH || queue_delay >= MIN_BUSY_QUEUE_DELAY;
-        let is_waiting = plan.has_row_tasks() || is_expensive && compute_task_score(plan) == REGION_SCORE;
+        let max_wait =
+            blocks.iter().any(Option::is_none).then(|| select_load_wait(plan, interval, directory)).flatten();
         // Without a summary, the rest of a cold block can be far more bytes than the query needs.
         let has_only_summaries = || plan.scope.datasets.iter().all(|dataset| dataset.summary_path.is_some());
-        if is_waiting && keys.len() > 1 && blocks.iter().any(Option::is_none) && has_only_summaries() {
+        if max_wait.is_some() && keys.len() > 1 && has_only_summaries() {
             self.list_cold_neighbors(&keys, Instant::now()).into_iter().for_each(|key| self.start_load(plan, key));
         }
         let mut loads = Vec::new();
         for (_, key) in blocks.iter().zip(&keys).filter(|(block, _)| block.is_none()) {
-            loads.push(self.find_load(key).filter(|_| is_waiting)?.cancelled_owned());
+            loads.push(self.find_load(key)?.cancelled_owned());
         }
         if !loads.is_empty() {
-            let max_wait = match plan.has_row_tasks() {
-                true => MAX_ROW_LOAD_WAIT.min(plan.timeout / 4),
-                false => MAX_LOAD_WAIT.min(plan.timeout / 8),
-            };
-            timeout(max_wait, join_all(loads)).await.ok()?;
+            timeout(max_wait?, join_all(loads)).await.ok()?;
         }
         let complete_block = |(block, key): (Option<UsableBlock>, _)| {
             let mut block = block.or_else(|| self.open_block(plan, key, interval, 0))?;

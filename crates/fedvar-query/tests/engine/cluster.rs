@@ -280,6 +280,11 @@ impl Cluster {
         let site = Site { id: model.dataset.site.clone(), ..Site::default() };
         self.set_readers(&site.id, &WORKERS).await;
         self.change_catalog(CatalogChange::PutSite(site.into())).await;
+        self.replace_dataset(model).await;
+    }
+
+    /// Keeps the settings of its site.
+    pub async fn replace_dataset(&self, model: ModelDataset) {
         let version =
             self.change_catalog(CatalogChange::PutDataset(model.dataset.clone().into(), Arc::default())).await;
         let datasets = &mut self.workers.lock().datasets;

@@ -7,6 +7,7 @@ mod balancing;
 mod cluster;
 mod early_rows;
 mod failures;
+mod hot_blocks;
 mod lifecycle;
 mod limits;
 mod model;
