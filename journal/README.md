@@ -57,6 +57,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [history-purge](history-purge.md): Removing replaced values from the ledger's files
 - [history-scenarios](history-scenarios.md): The history check and the simulation missed three losses
 - [hot-blocks](hot-blocks.md): Hot blocks, and the capacity of `full`
+- [hot-block-updates](hot-block-updates.md): Hot blocks on 300 sites: updates and cold starts
 - [http-limits](http-limits.md): The HTTP layer: limits and cost
 - [independent-check-of-0.4](independent-check-of-0.4.md): The independent check of 0.4
 - [index-queries](index-queries.md): From an index to byte ranges
@@ -102,6 +103,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [response-reader](response-reader.md): Reading a site's responses without hyper's client
 - [restart-rule](restart-rule.md): The restart rule
 - [result-segments](result-segments.md): Finished queries outside Raft
+- [row-batches](row-batches.md): The rows of a region on 300 sites
 - [row-merge](row-merge.md): Merging, storing and paging rows
 - [rpc](rpc.md): Calls between nodes
 - [sampled-files](sampled-files.md): What a sampled file can hide
