@@ -26,13 +26,13 @@ CPU ms for 50 kb of 600 datasets, by the method of [row-batches.md](row-batches.
 
 | | A new block | An exome is replaced | A genome is replaced | Memory, MB |
 | --- | --- | --- | --- | --- |
-| Before | 66; 77; 92 | 81; 99; 112 | The same | 12.9 |
-| Now | 62; 87; 76 | 17; 26; 22 | 49 (one run) | 13.6 |
+| Before | 62; 60; 59 | 72; 77; 69 | The same | 12.9 |
+| Now | 54; 52; 48 | 14; 14; 13 | 49, in one run on a busier machine | 13.6 |
 | `full`, before | 4.2; 6.8; 7.0 | | 5.3; 8.4; 9.0 | 1.26 |
 | `full`, now | 5.3; 3.7; 4.7 | | 4.1; 2.8; 3.6 | 1.60 |
 
-An update for an exome or a panel is four times cheaper, and **still costs far more than its own rows**: the entries are copied, the checkpoints are summed again, the tracks before each changed row are decoded, and the
-compressed chunks are encoded again on their next use. A new block is no cheaper than before, and a block of `full` is 27% larger, because its lanes are wider.
+An update for an exome or a panel is five times cheaper, and **still costs far more than its own rows**: the entries are copied, the checkpoints are summed again, the tracks before each changed row are decoded, and the
+compressed chunks are encoded again on their next use. A new block is only a seventh cheaper, and a block of `full` is 27% larger, because its lanes are wider.
 
 ## Cold starts
 

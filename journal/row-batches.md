@@ -23,16 +23,17 @@ Each row is parsed once and added once, and each step or correction is decoded o
 | Steps | Two searches of the row and two additions each, and a branch for each varint's size | One addition by position, and no branch on sizes. A correction that no row is long enough for is dropped by one comparison. |
 | Row buffer | As large as the plan's estimate, which lacks the tracks | It grows up to `row_buffer_kib` while memory is free. |
 
-CPU ms for a region, three alternated pairs:
+CPU ms for a region, alternated three times in a quieter minute:
 
 | | Evaluate | Encode and decode | Add rows | Add baselines | For each merged row | Total | Rows, MB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Before | 25; 26; 37 | 6.4; 7.0; 8.2 | 13; 15; 17 | 22; 27; 29 | 3.1; 4.3; 4.2 | 70; 80; 95 | 7.3 |
-| Now | 18; 23; 21 | 5.4; 7.5; 6.9 | 8.8; 14; 12 | 18; 30; 24 | 3.6; 7.0; 4.8 | 54; 82; 68 | 5.2 |
+| Before | 23; 23; 23 | 5.8; 5.8; 5.8 | 10.8; 11.4; 11.1 | 18; 20; 19 | 2.7; 2.7; 2.6 | 61; 62; 61 | 7.3 |
+| Now | 17; 16; 15 | 5.2; 4.9; 4.4 | 7.5; 7.6; 6.8 | 13; 13; 12 | 3.1; 3.1; 2.9 | 45; 44; 41 | 5.2 |
 | `full`, before | 3.8; 6.0; 5.8 | | 1.2; 1.8; 1.8 | 0.6; 1.0; 1.0 | | 6.5; 10.1; 9.9 | 1.11 |
 | `full`, now | 4.7; 3.2; 3.5 | | 1.4; 1.0; 1.1 | 0.8; 0.6; 0.7 | | 8.1; 5.9; 6.3 | 1.05 |
 
-So the loops gained about a quarter, and **are five times their floor**. One pair of each three shows no gain. At full size, a coordinator made 236 spill files in a run at 400 queries/s
+So the loops gained 30%, and **are four times their floor**. The rows for `full` are from a busier minute, without the last step below. Then `consortium` took 54, 82 and 68 ms against 70, 80 and 95.
+At full size, a coordinator made 236 spill files in a run at 400 queries/s
 before, and none at 1,000 queries/s afterwards.
 
 The steps, in the order in which they were built, each from one or two pairs:
@@ -43,6 +44,7 @@ The steps, in the order in which they were built, each from one or two pairs:
 | Fixed lanes, two loops, no stall, and shared counts for indels too | 63 against 83 | 5.6 |
 | Prefetching, and a cache of 512 in place of 256 | Adding rows fell from 12.6 and 13.8 to 11.1 and 7.9; the total is within the noise | 5.3 |
 | The cache outlasts the edges of an exome's targets | Within the noise | 5.2 |
+| Cursors, coverages and tracks are prefetched for 16 datasets at a time | 45, 44 and 41 against 49, 47 and 43 without it | 5.2 |
 
 **The cost.** A row whose classes do not repeat has 22 bytes in place of 10, and so has every row of a query with `people`. Both generators repeat classes more than a cohort in which nearly
 every line has its own number of missing calls. No such real cohort was at hand to measure. The cache belongs to one task, so it gains nothing from the generators' period.
@@ -67,7 +69,7 @@ every line has its own number of missing calls. No such real cohort was at hand 
 
 ## What stands in the way
 
-- **Tracks** are nearly half of the bytes and a third of the time. Most of their steps follow from the rows, and their corrections matter only to the few rows that span several bases. Counts pages with only the
+- **Tracks** are nearly half of the bytes and over a quarter of the time. Most of their steps follow from the rows, and their corrections matter only to the few rows that span several bases. Counts pages with only the
   residual steps, and the corrections in a section of their own, would probably remove most of that. It changes the format, and every reader of tracks.
-- **About half of `add_baseline` is not decoding**, but the cost of each run between two edges of an exome's targets: its coverage, its sums and its cursors, all in cold memory.
+- **Up to half of `add_baseline` is not decoding**, but the cost of each run between two edges of an exome's targets: its coverage, its sums and its cursors, all in cold memory.
 - **Page faults** were 3.6% of the coordinators at 1,000 queries/s. Replies are still copied once when they are decoded, and no buffer is reused.

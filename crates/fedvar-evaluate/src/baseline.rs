@@ -15,7 +15,7 @@ use crate::callability::Callability;
 use crate::counts::VariantCounts;
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
-use crate::prefetch::prefetch_prefix;
+use crate::prefetch::{prefetch_item, prefetch_prefix};
 use crate::track::{TrackCursor, Tracks};
 use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
@@ -364,6 +364,19 @@ pub struct BaselineCursor {
 type OpenTracks<'a> = (&'a Tracks, &'a mut [TrackCursor]);
 
 impl BaselineCursor {
+    /// Starts to load what the next [`crate::BaselineSum::add_baseline`] reads first.
+    #[inline]
+    pub fn prefetch_baseline(&self) {
+        let Baseline { coverage, person_counts, tracks } = &*self.baseline;
+        coverage.prefetch_lists();
+        prefetch_item(person_counts, 0);
+        match (self.cursor.index, tracks.first()) {
+            (Some(index), _) => self.cursor.cursors.iter().for_each(|cursor| cursor.prefetch_steps(&tracks[index])),
+            (None, Some(first_tracks)) => prefetch_prefix(&first_tracks.bytes, MAX_PREFETCH_SIZE),
+            (None, None) => {}
+        }
+    }
+
     /// As [`Self::count_variant`], for a variant at any position. It does not move the cursor.
     pub fn peek_variant(&self, key: &RowKey<'_>) -> Result<VariantCounts, EvaluateError> {
         self.baseline.as_view().count_variant(key, key.classify())

@@ -10,7 +10,10 @@ use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::call::get_profile_bit;
+use crate::prefetch::prefetch_item;
 use crate::strata::{FileProfile, Strata};
+
+const MAX_PREFETCHED_LIST_COUNT: usize = 4;
 
 /// How much of a target a dataset covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -369,6 +372,15 @@ impl ContigCoverage {
             }
         }
         coverage
+    }
+
+    /// Starts to load what the coverage of one variant reads, if the lists are short.
+    #[inline]
+    pub(crate) fn prefetch_lists(&self) {
+        for list in self.interval_lists.iter().take(MAX_PREFETCHED_LIST_COUNT) {
+            [0, list.len() / 2, list.len()].into_iter().for_each(|index| prefetch_item(list, index));
+        }
+        prefetch_item(self.get_files(0), 0);
     }
 
     /// Returns the last position up to which every base is in the same intervals as `position`.

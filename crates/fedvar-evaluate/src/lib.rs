@@ -75,6 +75,7 @@ pub use merged::lookup::{BlockLookup, BlockQuery};
 pub use merged::region::{MergedRegion, RegionCounts};
 pub use merged::{MergedBlock, RowSelection};
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection, Surroundings};
+pub use prefetch::PREFETCHED_DATASET_COUNT;
 pub use quality::{CallFilter, CallQuality};
 pub use row_batch::{RowBatch, RowCursor};
 pub use row_table::{AddedRows, ROW_TABLE_LENGTH, RowTable, RowTotals};

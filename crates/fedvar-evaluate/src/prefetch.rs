@@ -4,10 +4,13 @@
 
 const CACHE_LINE_SIZE: usize = 64;
 
-/// Starts to load the byte at `offset`, which can be beyond the end. It has no other effect.
+/// A merge prefetches for this many datasets before it visits them, so that their cache misses overlap.
+pub const PREFETCHED_DATASET_COUNT: usize = 16;
+
+/// Starts to load the item at `index`, which can be beyond the end. It has no other effect.
 #[inline(always)]
-pub(crate) fn prefetch_byte(bytes: &[u8], offset: usize) {
-    let _address = bytes.as_ptr().wrapping_add(offset);
+pub(crate) fn prefetch_item<T>(items: &[T], index: usize) {
+    let _address = items.as_ptr().wrapping_add(index);
     #[cfg(target_arch = "x86_64")]
     // SAFETY: Every such processor has SSE, and a prefetch accepts any address.
     unsafe {
@@ -15,8 +18,8 @@ pub(crate) fn prefetch_byte(bytes: &[u8], offset: usize) {
     }
 }
 
-/// Does [`prefetch_byte`] for up to `max_size` bytes at the start of `bytes`.
+/// Does [`prefetch_item`] for up to `max_size` bytes at the start of `bytes`.
 #[inline]
 pub(crate) fn prefetch_prefix(bytes: &[u8], max_size: usize) {
-    (0..bytes.len().min(max_size)).step_by(CACHE_LINE_SIZE).for_each(|offset| prefetch_byte(bytes, offset));
+    (0..bytes.len().min(max_size)).step_by(CACHE_LINE_SIZE).for_each(|offset| prefetch_item(bytes, offset));
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::counts::VariantCounts;
 use crate::key::{Bases, RowKey};
-use crate::prefetch::{prefetch_byte, prefetch_prefix};
+use crate::prefetch::{prefetch_item, prefetch_prefix};
 use crate::row_counts::{MAX_ENCODED_SIZE, RowCounts, visit_counts};
 
 /// A header (u16), and the change of the offset in [`RowBatch::counts`] (i16).
@@ -24,7 +24,7 @@ const OTHER_KEY_HEADER: u16 = 0;
 /// A row has only counts within this many bytes of the end of the list, so a record reaches those of the next row.
 const MAX_COUNTS_DISTANCE: usize = i16::MAX as usize - MAX_ENCODED_SIZE;
 /// After this many bytes of records, the processor has noticed that they are read in order.
-const PREFETCH_SIZE: usize = 1024;
+const PREFETCH_SIZE: usize = 512;
 pub(crate) const VALIDITY_INVARIANT: &str = "a batch has only valid rows";
 
 /// The variants that a dataset lists, in ascending order, each with its counts minus the dataset's baseline.
@@ -277,6 +277,14 @@ impl RowCursor {
         }
     }
 
+    /// Starts to load the next rows.
+    #[inline]
+    pub fn prefetch_rows(&self) {
+        let reader = self.create_reader();
+        prefetch_prefix(reader.records.as_flattened(), PREFETCH_SIZE);
+        prefetch_prefix(reader.other_keys, PREFETCH_SIZE / 4);
+    }
+
     /// Returns the remaining rows, and does not consume them.
     pub fn iter(&self) -> impl Iterator<Item = (RowKey<'_>, VariantCounts)> {
         self.batch.iter_from(self.create_reader())
@@ -295,13 +303,11 @@ impl RowCursor {
         mut visit: impl FnMut(u64, BatchKey<'_>, usize),
     ) -> Option<u64> {
         let (mut reader, counts) = (self.create_reader(), self.get_encoded_counts());
-        prefetch_prefix(reader.records.as_flattened(), PREFETCH_SIZE);
-        prefetch_prefix(reader.other_keys, PREFETCH_SIZE / 4);
         let next_position = reader.visit_rows_before(
             end,
             #[inline(always)]
             |position, key, offset| {
-                prefetch_byte(counts, offset);
+                prefetch_item(counts, offset);
                 visit(position, key, offset);
                 Some(())
             },

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::callability::Callability;
 use crate::key::{decode_zigzag, encode_zigzag};
+use crate::prefetch::prefetch_prefix;
 use crate::track_steps::TrackStep;
 
 /// In the byte with the code of a track's callability.
@@ -327,6 +328,14 @@ impl CorrectionCursor {
 }
 
 impl TrackCursor {
+    /// Starts to load the next steps and corrections.
+    #[inline]
+    pub fn prefetch_steps(&self, tracks: &Tracks) {
+        const PREFETCH_SIZE: usize = 256;
+        prefetch_prefix(&tracks.bytes[self.steps.clone()], PREFETCH_SIZE);
+        prefetch_prefix(&tracks.bytes[self.corrections.unread_range.clone()], PREFETCH_SIZE);
+    }
+
     /// Returns the number of people whose lowest callability over `bases` is that of the track. They start at or after
     /// `position`, where the cursor is, and stays.
     #[inline]

@@ -187,6 +187,7 @@ impl Builder<'_> {
                 if *position >= start + ROW_TABLE_LENGTH {
                     return true;
                 }
+                rows.prefetch_rows();
                 let next_position = table.find_entries(rows);
                 table_rows.extend(table.get_last_rows().iter().map(|&(index, offset)| (index, *counts_start + offset)));
                 next_position.map(|next_position| *position = next_position).is_some()

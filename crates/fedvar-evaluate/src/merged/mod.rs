@@ -25,7 +25,7 @@ use crate::row_batch::VALIDITY_INVARIANT;
 use crate::row_counts::{CountLanes, RowCounts, decode_counts, visit_counts};
 use crate::row_keys::RowKeys;
 use crate::row_table::{ROW_TABLE_LENGTH, RowTotals};
-use crate::{EvaluateError, SampleSet, Selection};
+use crate::{EvaluateError, PREFETCHED_DATASET_COUNT, SampleSet, Selection};
 
 /// A row with a longer certain interval is found in a list, and a shorter one by its position.
 const MAX_SHORT_LENGTH: u64 = 32;
@@ -213,7 +213,10 @@ impl MergedBlock {
                 rows.push((index, self.sum_entries(index, &site_indexes)));
             }
             let mut sum = BaselineSum::new(rows.iter().map(|&(index, _)| self.keys.get_key(index)));
-            cursors.iter_mut().try_for_each(|cursor| sum.add_baseline(cursor, starts))?;
+            for cursors in cursors.chunks_mut(PREFETCHED_DATASET_COUNT) {
+                cursors.iter().for_each(BaselineCursor::prefetch_baseline);
+                cursors.iter_mut().try_for_each(|cursor| sum.add_baseline(cursor, starts))?;
+            }
             sum.add_to_rows(&mut rows, |(_, totals)| &mut totals.counts);
             rows.drain(..).for_each(|(index, totals)| visit(index, &self.keys.get_key(index), &totals));
         }

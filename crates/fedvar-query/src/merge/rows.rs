@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use fedvar_api::query::DatasetRow;
 use fedvar_evaluate::{
-    BaselineCursor, BaselineSum, EvaluateError, ROW_TABLE_LENGTH, RowCursor, RowKey, RowTable, RowTotals, VariantCounts,
+    BaselineCursor, BaselineSum, EvaluateError, PREFETCHED_DATASET_COUNT, ROW_TABLE_LENGTH, RowCursor, RowKey,
+    RowTable, RowTotals, VariantCounts,
 };
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::interval::Interval;
@@ -125,7 +126,13 @@ impl<'a> RowMerger<'a> {
     ) -> Result<MergeStep, BaselineError> {
         let mut input_row_count = 0;
         while input_row_count < row_budget {
-            while let Some(cursor) = self.cursors.get_mut(self.next_cursor_index) {
+            while self.next_cursor_index < self.cursors.len() {
+                let end = self.table.start + ROW_TABLE_LENGTH;
+                let cursors = select_prefetched_cursors(&self.cursors, self.next_cursor_index).iter();
+                cursors
+                    .filter(|cursor| cursor.next_position < Some(end))
+                    .for_each(|cursor| cursor.rows.prefetch_rows());
+                let cursor = &mut self.cursors[self.next_cursor_index];
                 let visit_hit =
                     |entry_index, counts| self.carrier_rows.add_row(entry_index, self.next_cursor_index, counts);
                 let (table, budget) = (&mut self.table, &mut self.dataset_row_budget);
@@ -191,7 +198,11 @@ impl<'a> RowMerger<'a> {
             return Ok(());
         }
         let mut sum = BaselineSum::new(rows.iter().map(|&(entry_index, _)| self.table.get_key(entry_index)));
-        for cursor in &mut self.cursors {
+        for index in 0..self.cursors.len() {
+            let baselines =
+                select_prefetched_cursors(&self.cursors, index).iter().filter_map(|cursor| cursor.baselines.front());
+            baselines.for_each(|(_, baseline)| baseline.prefetch_baseline());
+            let cursor = &mut self.cursors[index];
             let is_early = |position| self.early_positions[first_early_index..].contains(&(contig_index, position));
             match cursor.add_baselines(&mut sum, positions) {
                 Ok(()) => {}
@@ -248,6 +259,12 @@ impl<'a> RowMerger<'a> {
         }
         true
     }
+}
+
+/// Returns the cursors to prefetch for before a loop over all visits the one at `index`.
+fn select_prefetched_cursors(cursors: &[Cursor], index: usize) -> &[Cursor] {
+    let count = if index.is_multiple_of(PREFETCHED_DATASET_COUNT) { PREFETCHED_DATASET_COUNT } else { 0 };
+    &cursors[index..cursors.len().min(index + count)]
 }
 
 #[cold]
