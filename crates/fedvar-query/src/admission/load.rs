@@ -9,13 +9,11 @@ use tokio::time::Instant;
 use super::retry::RetrySchedule;
 use super::rounds::RoundCounts;
 use super::window::{MAX_OVERLOAD_WAIT, MAX_WAIT};
-use super::{CACHED_SIZE_FACTOR, MAX_LIGHT_QUERY_COUNT, create_busy_error};
+use super::{CACHED_SIZE_FACTOR, MAX_LIGHT_QUERY_COUNT, MAX_READ_WAIT, create_busy_error};
 use crate::QueryError;
 use crate::dispatch::{OpenTasks, SaturatedSite};
 
-/// A light user's query waits this long, which outlasts a burst, a cold start, and the time until a hang is known.
-const MAX_LIGHT_WAIT: Duration = Duration::from_millis(2500);
-/// For this long after such a query is refused, the site is overloaded, and others wait for [`MAX_OVERLOAD_WAIT`].
+/// For this long after a light user's query is refused, the site is overloaded, and others wait for [`MAX_OVERLOAD_WAIT`].
 const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 /// Cached tasks are open only briefly, but one query can have more of them than the limit.
 const CACHED_QUERY_MARGIN: u64 = 4;
@@ -47,10 +45,10 @@ impl ReadLoad {
     }
 
     fn has_room(&self, site: &SaturatedSite, request: &ReadRequest) -> bool {
-        let Some(max_count) = site.backlog.get_max_task_count().map(u64::from) else { return true };
+        let Some(max_count) = site.queue.get_max_task_count().map(u64::from) else { return true };
         // Only the share of the queries that precede this one in a rotation of the users counts.
         let preceding_count = self.queries.count_preceding_queries(request.own_count);
-        let open_count = u64::from(site.backlog.count_open_tasks()) * (preceding_count + 1) / (self.query_count + 1);
+        let open_count = u64::from(site.queue.count_open_tasks()) * (preceding_count + 1) / (self.query_count + 1);
         match request.is_uncached {
             true => open_count < max_count,
             false => open_count < CACHED_SIZE_FACTOR * max_count + CACHED_QUERY_MARGIN * u64::from(site.task_count),
@@ -67,12 +65,12 @@ impl ReadLoad {
         self.overload_ends.retain(|_, end| now < *end);
         let full_sites = sites.iter().filter(|site| !self.has_room(site, request));
         let Some(site) = full_sites.max_by_key(|site| self.overload_ends.contains_key(&site.id)) else {
-            return Ok(Some(sites.iter().map(|site| OpenTasks::new(site.backlog.clone(), site.task_count)).collect()));
+            return Ok(Some(sites.iter().map(|site| OpenTasks::new(site.queue.clone(), site.task_count)).collect()));
         };
         let is_light = request.own_count <= MAX_LIGHT_QUERY_COUNT;
         let max_wait = match self.overload_ends.contains_key(&site.id) {
             true => MAX_OVERLOAD_WAIT,
-            false if is_light => MAX_LIGHT_WAIT,
+            false if is_light => MAX_READ_WAIT,
             false => MAX_WAIT,
         };
         if request.wait_duration < max_wait {

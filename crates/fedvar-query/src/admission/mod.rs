@@ -60,6 +60,10 @@ const MAX_LIGHT_QUERY_COUNT: u64 = 16;
 const TARGET_THREAD_DELAY: Duration = Duration::from_millis(8);
 /// The same for the read window and [`ReaderDirectory::get_read_delay`].
 const TARGET_READ_DELAY: Duration = Duration::from_millis(200);
+/// A light user's wait for the CPU's window that begins an overload.
+const MAX_CPU_WAIT: Duration = Duration::from_secs(1);
+/// The same for the read window and for a saturated site. It outlasts the filling of the caches, and the time until a hang is known.
+const MAX_READ_WAIT: Duration = Duration::from_secs(2);
 /// Scans yield above this many times [`TARGET_THREAD_DELAY`].
 const SCAN_THREAD_DELAY_RATIO: f64 = 2.0;
 /// A query that is expected to be cached starts until the read window holds this many times its size. It needs a
@@ -234,8 +238,8 @@ impl Admission {
         registry.register("query_read_window_size", help, read_window_gauge.clone());
         Arc::new(Self {
             usage: Mutex::new(Usage { unit_counts: [0; 3], reads: ReadLoad::new(), users: Default::default() }),
-            cpu_window: Window::new(core_count, window_gauge),
-            read_window: Window::new(core_count, read_window_gauge),
+            cpu_window: Window::new(core_count, MAX_CPU_WAIT, window_gauge),
+            read_window: Window::new(core_count, MAX_READ_WAIT, read_window_gauge),
             commit_delay: Mutex::new(StandingDelay::new()),
             pacer: Pacer::new(),
             scan_pacer: ScanPacer::new(),

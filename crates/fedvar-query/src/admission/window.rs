@@ -41,10 +41,12 @@ const REGAINING_TIME: Duration = Duration::from_secs(1);
 /// One user gets half.
 const MAX_WAITER_COUNT: usize = 4096;
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(5);
-/// An overload begins when this many queries of light users wait, and they would need this long to start.
-const MIN_OVERLOAD_BACKLOG: (usize, Duration) = (192, Duration::from_millis(500));
-/// As in CoDel, it also begins when one of them has waited this long, because a small excess fills the backlog slowly.
-const MAX_STANDING_WAIT: Duration = Duration::from_secs(1);
+/// An overload begins when this many queries of light users wait, and they would need half of the window's
+/// `max_standing_wait` to start. As in CoDel, it also begins when one of them has waited for all of it, because a small
+/// excess fills the backlog slowly.
+const MIN_OVERLOAD_BACKLOG: usize = 192;
+/// A backlog below this share of its peak is draining. It begins no overload, and its oldest queries start first.
+const DRAINING_SHARE: f64 = 0.75;
 /// Both need this [`Delays::target_ratio`]. It is below 1, because a full window approaches its target from below.
 const MIN_OVERLOAD_RATIO: f64 = 0.75;
 /// It ends this long after the last refusal of a light user.
@@ -104,6 +106,9 @@ struct WindowState {
     running_weight: u64,
     waiters: BTreeMap<SlotKey, Waiter>,
     light_waiter_count: usize,
+    /// Since `light_waiter_count` was last 0.
+    peak_waiter_count: usize,
+    max_standing_wait: Duration,
     overload_end: Instant,
     retries: RetrySchedule,
     size_gauge: Gauge,
@@ -151,9 +156,22 @@ impl WindowState {
         Some(waiter)
     }
 
+    fn is_draining(&self) -> bool {
+        (self.light_waiter_count as f64) < DRAINING_SHARE * self.peak_waiter_count as f64
+    }
+
+    fn find_oldest_light_waiter(&self) -> Option<(&SlotKey, &Waiter)> {
+        self.waiters.range(..=SlotKey { excess_count: 0, number: Reverse(0) }).next_back()
+    }
+
+    fn select_next_waiter(&self, now: Instant) -> Option<(&SlotKey, &Waiter)> {
+        let oldest = (self.is_draining() && !self.is_overloaded(now)).then(|| self.find_oldest_light_waiter());
+        oldest.flatten().or_else(|| self.waiters.first_key_value())
+    }
+
     fn start_waiters(&mut self, now: Instant) {
         while let Some((&key, _)) =
-            self.waiters.first_key_value().filter(|(_, waiter)| self.has_free_slot(&waiter.user, 1))
+            self.select_next_waiter(now).filter(|(_, waiter)| self.has_free_slot(&waiter.user, 1))
         {
             let Waiter { user, weight, sender, .. } = self.remove_waiter(key).expect("the key is that of a waiter");
             self.start_query(key, user, weight, now);
@@ -192,11 +210,12 @@ impl WindowState {
             self.end_query(number);
         }
         let has_queue = delays.target_ratio > MIN_OVERLOAD_RATIO || delays.total > MAX_TOTAL_DELAY.0;
-        let (min_count, min_duration) = MIN_OVERLOAD_BACKLOG;
-        let servable_count = (self.retries.get_completion_rate() * min_duration.as_secs_f64()).max(self.size) as usize;
-        let oldest_light_waiter = self.waiters.range(..=SlotKey { excess_count: 0, number: Reverse(0) }).next_back();
-        let is_standing = oldest_light_waiter.is_some_and(|(_, waiter)| now - waiter.arrival_time >= MAX_STANDING_WAIT);
-        if has_queue && (is_standing || self.light_waiter_count > servable_count.max(min_count)) {
+        let servable_count =
+            (self.retries.get_completion_rate() * self.max_standing_wait.as_secs_f64() / 2.0).max(self.size) as usize;
+        let oldest_wait = self.find_oldest_light_waiter().map(|(_, waiter)| now - waiter.arrival_time);
+        self.peak_waiter_count = oldest_wait.map_or(0, |_| self.peak_waiter_count.max(self.light_waiter_count));
+        let is_standing = oldest_wait >= Some(self.max_standing_wait) && !self.is_draining();
+        if has_queue && (is_standing || self.light_waiter_count > servable_count.max(MIN_OVERLOAD_BACKLOG)) {
             self.overload_end = now + OVERLOAD_DURATION;
         }
         self.refuse_late_waiters(now);
@@ -267,7 +286,7 @@ impl Drop for Slot {
 }
 
 impl Window {
-    pub fn new(core_count: usize, size_gauge: Gauge) -> Arc<Self> {
+    pub fn new(core_count: usize, max_standing_wait: Duration, size_gauge: Gauge) -> Arc<Self> {
         let [min_size, initial_size] =
             [MIN_SIZE_PER_CORE, INITIAL_SIZE_PER_CORE].map(|size| (size * core_count).max(MIN_SIZE) as f64);
         let state = WindowState {
@@ -283,6 +302,8 @@ impl Window {
             running_weight: 0,
             waiters: BTreeMap::new(),
             light_waiter_count: 0,
+            peak_waiter_count: 0,
+            max_standing_wait,
             overload_end: Instant::now(),
             retries: RetrySchedule::new(),
             size_gauge,

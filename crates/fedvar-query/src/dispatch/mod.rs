@@ -190,7 +190,10 @@ impl<'a> Dispatcher<'a> {
             (Some(tasks), false) => tasks.remove_tasks(1),
             (tasks @ None, true) => {
                 let group = self.table.get_group(&self.plan.sites[site_index].site.id);
-                *tasks = Some(OpenTasks::new(group.map_or_else(Arc::default, |group| group.load.backlog.clone()), 1));
+                *tasks = Some(OpenTasks::new(
+                    group.map_or_else(Arc::default, |group| group.load.backlog.get_queue(self.plan).clone()),
+                    1,
+                ));
             }
             (None, false) => {}
         }
@@ -335,7 +338,7 @@ impl<'a> Dispatcher<'a> {
                     if (output.has_read_site || has_hedge_won)
                         && let Some(load) = self.find_site_load(attempt)
                     {
-                        if has_hedge_won { load.refund_hedge() } else { load.record_read(latency) }
+                        if has_hedge_won { load.refund_hedge() } else { load.record_read(self.plan, latency) }
                     }
                     events.push(Event::Output { task_index, min_margin: self.tasks[task_index].min_margin, output });
                 }

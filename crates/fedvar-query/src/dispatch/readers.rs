@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::MAX_SLOW_SITE_QUEUE_DELAY;
-use super::backlog::{SiteBacklog, SiteState};
+use super::backlog::{SiteState, TaskQueue};
 use super::congestion::CachedWindows;
 use super::health::{
     MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_median_link_delay, compute_median_queue_delay,
@@ -90,7 +90,7 @@ impl ReaderGroup {
 /// A site whose permits or link cannot carry the demand.
 pub(crate) struct SaturatedSite {
     pub id: Name,
-    pub backlog: Arc<SiteBacklog>,
+    pub queue: Arc<TaskQueue>,
     /// The tasks that a query would add.
     pub task_count: u32,
 }
@@ -134,6 +134,7 @@ impl ReaderTable {
 
     /// `elapsed` is the time since the last call. Returns whether a site is saturated.
     fn update_backlogs(&self, elapsed: Duration) -> bool {
+        let mut has_saturated_site = false;
         for ReaderGroup { load, health, .. } in self.groups.values() {
             let state = SiteState {
                 is_backlogged: health.is_backlogged(),
@@ -141,9 +142,9 @@ impl ReaderTable {
                 has_long_delay: load.has_long_delay(),
                 base_latency: load.get_base_latency(),
             };
-            load.backlog.update_limit(state, elapsed);
+            has_saturated_site |= load.backlog.update_limits(state, elapsed);
         }
-        self.groups.values().any(|group| group.load.backlog.get_max_task_count().is_some())
+        has_saturated_site
     }
 
     pub fn count_workers(&self) -> usize {
@@ -249,9 +250,9 @@ impl ReaderDirectory {
         let Some(table) = self.has_saturated_site.load(Relaxed).then(|| self.get_table()) else { return Vec::new() };
         let find_saturation = |site: &PlannedSite| {
             let task_count = Some(plan.count_open_tasks_at(site) as u32).filter(|&count| count > 0)?;
-            let backlog = &table.get_group(&site.site.id)?.load.backlog;
-            backlog.get_max_task_count()?;
-            Some(SaturatedSite { id: site.site.id.clone(), backlog: backlog.clone(), task_count })
+            let queue = table.get_group(&site.site.id)?.load.backlog.get_queue(plan);
+            queue.get_max_task_count()?;
+            Some(SaturatedSite { id: site.site.id.clone(), queue: queue.clone(), task_count })
         };
         plan.sites.iter().filter_map(find_saturation).collect()
     }

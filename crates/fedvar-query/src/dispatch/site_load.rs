@@ -1,12 +1,12 @@
 //! The latency of a site's interactive tasks, and the budget for sending a late one to a second reader.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32};
 use std::time::Duration;
 
 use super::backlog::SiteBacklog;
 use super::reader_shares::ReaderShares;
+use crate::plan::Plan;
 
 /// A hedge costs this many credits, and each task that reads the site earns one.
 const HEDGE_COST: i32 = 32;
@@ -33,7 +33,7 @@ pub(super) struct SiteLoad {
     /// The tasks that have read the site in this second.
     read_count: AtomicU32,
     had_reads: AtomicBool,
-    pub backlog: Arc<SiteBacklog>,
+    pub backlog: SiteBacklog,
     pub shares: ReaderShares,
 }
 
@@ -46,7 +46,7 @@ impl Default for SiteLoad {
             remaining_congestion_s: AtomicU32::new(0),
             read_count: AtomicU32::new(0),
             had_reads: AtomicBool::new(false),
-            backlog: Arc::default(),
+            backlog: SiteBacklog::default(),
             shares: ReaderShares::default(),
         }
     }
@@ -54,7 +54,7 @@ impl Default for SiteLoad {
 
 impl SiteLoad {
     /// Concurrent updates can overwrite each other, which only drops samples.
-    pub fn record_read(&self, latency: Duration) {
+    pub fn record_read(&self, plan: &Plan, latency: Duration) {
         let latency_us = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
         let mean_us = Some(self.mean_latency_us.load(Relaxed)).filter(|&mean_us| mean_us > 0).unwrap_or(latency_us);
         self.mean_latency_us.store(mean_us - mean_us / 16 + latency_us / 16, Relaxed);
@@ -62,7 +62,7 @@ impl SiteLoad {
             self.remaining_congestion_s.store(CONGESTION_DURATION_S, Relaxed);
         }
         self.read_count.fetch_add(1, Relaxed);
-        self.backlog.record_read();
+        self.backlog.get_queue(plan).record_read();
         self.add_credit(1);
     }
 

@@ -214,6 +214,16 @@ async fn surge_of_queries_with_many_tasks_gives_no_partial_answer() {
     assert_admitted(&offer_load(&Arc::new(cluster), "user", [2000, 200, 4]).await, 32, 8000);
 }
 
+/// The excess lasts for 2 s, as while the caches fill.
+#[tokio::test(start_paused = true)]
+async fn short_excess_of_reads_waits_without_a_busy_response() {
+    let cluster = start_with_unreported_queue(300).await;
+    let (excess, steady) =
+        tokio::join!(offer_load(&cluster, "other", [2000, 400, 2]), offer_load(&cluster, "user", [2000, 100, 6]));
+    assert_admitted(&excess, 800, 3000);
+    assert_admitted(&steady, 600, 3000);
+}
+
 #[tokio::test(start_paused = true)]
 async fn burst_of_one_user_waits_for_the_read_window() {
     let cluster = start_with_unreported_queue(200).await;
