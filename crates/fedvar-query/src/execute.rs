@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::RowKey;
-use fedvar_protocol::task::TaskAnswer;
+use fedvar_protocol::task::{TaskAnswer, WorkClass};
 use fedvar_results::SpillFile;
 use itertools::Itertools;
 use tokio::time::Instant;
@@ -318,6 +318,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     ) -> Self {
         let plan = &*progress.plan;
         let (mut dispatcher, mut merger) = (Dispatcher::new(plan, directory, context), Merger::new(plan));
+        dispatcher.counts_open_tasks = plan.class == WorkClass::Interactive;
         dispatcher.deadline += permit.get_timeout_extension();
         let pass = round.map(|round| round.restore_sites(plan, &mut merger));
         let skipped_sites = pass.as_ref().map(|pass| pass.list_skipped_sites(&merger));

@@ -9,10 +9,12 @@ use tokio::time::Instant;
 use super::retry::RetrySchedule;
 use super::rounds::RoundCounts;
 use super::window::{MAX_OVERLOAD_WAIT, MAX_WAIT};
-use super::{CACHED_SIZE_FACTOR, MAX_LIGHT_QUERY_COUNT, MAX_READ_WAIT, create_busy_error};
+use super::{CACHED_SIZE_FACTOR, MAX_LIGHT_QUERY_COUNT, create_busy_error};
 use crate::QueryError;
 use crate::dispatch::{OpenTasks, SaturatedSite};
 
+/// A light user's query waits this long, which outlasts the filling of the caches, and the time until a hang is known.
+const MAX_LIGHT_WAIT: Duration = Duration::from_secs(4);
 /// For this long after a light user's query is refused, the site is overloaded, and others wait for [`MAX_OVERLOAD_WAIT`].
 const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 /// Cached tasks are open only briefly, but one query can have more of them than the limit.
@@ -70,7 +72,7 @@ impl ReadLoad {
         let is_light = request.own_count <= MAX_LIGHT_QUERY_COUNT;
         let max_wait = match self.overload_ends.contains_key(&site.id) {
             true => MAX_OVERLOAD_WAIT,
-            false if is_light => MAX_READ_WAIT,
+            false if is_light => MAX_LIGHT_WAIT,
             false => MAX_WAIT,
         };
         if request.wait_duration < max_wait {

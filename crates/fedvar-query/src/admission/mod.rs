@@ -62,7 +62,7 @@ const TARGET_THREAD_DELAY: Duration = Duration::from_millis(8);
 const TARGET_READ_DELAY: Duration = Duration::from_millis(200);
 /// A light user's wait for the CPU's window that begins an overload.
 const MAX_CPU_WAIT: Duration = Duration::from_secs(1);
-/// The same for the read window and for a saturated site. It outlasts the filling of the caches, and the time until a hang is known.
+/// The same for the read window, in which empty caches can fill.
 const MAX_READ_WAIT: Duration = Duration::from_secs(2);
 /// Scans yield above this many times [`TARGET_THREAD_DELAY`].
 const SCAN_THREAD_DELAY_RATIO: f64 = 2.0;

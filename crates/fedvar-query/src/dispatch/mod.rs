@@ -125,7 +125,10 @@ pub(crate) struct Dispatcher<'a> {
     /// Refreshed at every check.
     table: Arc<ReaderTable>,
     tasks: Vec<TaskState>,
-    /// By site index, the needed tasks of an interactive plan. It is empty until one is queued.
+    /// Its tasks count against the limit of a saturated site. Those of a hot block's load pass no admission, so they
+    /// would take all of it.
+    pub counts_open_tasks: bool,
+    /// By site index, the needed tasks that count so. It is empty until one is queued.
     open_tasks: Vec<Option<OpenTasks>>,
     /// Attempts to start at the next call of [`Self::wait_for_events`].
     ready_attempts: Vec<Attempt>,
@@ -153,6 +156,7 @@ impl<'a> Dispatcher<'a> {
             deadline: context.deadline,
             table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
+            counts_open_tasks: false,
             open_tasks: Vec::new(),
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
             delayed_attempts: Vec::new(),
@@ -180,7 +184,7 @@ impl<'a> Dispatcher<'a> {
 
     fn set_needed(&mut self, task_index: usize, is_needed: bool) {
         let was_needed = std::mem::replace(&mut self.tasks[task_index].is_needed, is_needed);
-        if was_needed == is_needed || self.plan.class != WorkClass::Interactive {
+        if was_needed == is_needed || !self.counts_open_tasks {
             return;
         }
         let site_index = self.plan.get_task_dataset(task_index).site_index;

@@ -37,6 +37,11 @@ use crate::plan::{Plan, PlannedSite};
 const WARM_UP_DURATION: Duration = Duration::from_secs(5);
 /// The time in which the pings of a new reader show that it is loading the site's resident data.
 const JOINING_DURATION: Duration = Duration::from_secs(1);
+/// Workers that lack CPU hold their permits longer, and so report a backlog at many sites. A query would rarely find room
+/// at all of them, so only the windows apply for [`STARVATION_DURATION`] after such a wait for a thread.
+const MIN_STARVED_QUEUE_DELAY: Duration = Duration::from_millis(8);
+const MIN_STARVED_SITE_COUNT: usize = 8;
+const STARVATION_DURATION: Duration = Duration::from_secs(3);
 /// The read delay of a site that is itself slow counts up to this, so a longer one is due to the service's load.
 pub(crate) const MAX_SLOW_SITE_READ_DELAY: Duration = Duration::from_secs(1);
 
@@ -132,9 +137,9 @@ impl ReaderTable {
         }
     }
 
-    /// `elapsed` is the time since the last call. Returns whether a site is saturated.
-    fn update_backlogs(&self, elapsed: Duration) -> bool {
-        let mut has_saturated_site = false;
+    /// `elapsed` is the time since the last call. Returns the number of saturated sites.
+    fn update_backlogs(&self, elapsed: Duration) -> usize {
+        let mut saturated_count = 0;
         for ReaderGroup { load, health, .. } in self.groups.values() {
             let state = SiteState {
                 is_backlogged: health.is_backlogged(),
@@ -142,9 +147,9 @@ impl ReaderTable {
                 has_long_delay: load.has_long_delay(),
                 base_latency: load.get_base_latency(),
             };
-            has_saturated_site |= load.backlog.update_limits(state, elapsed);
+            saturated_count += usize::from(load.backlog.update_limits(state, elapsed));
         }
-        has_saturated_site
+        saturated_count
     }
 
     pub fn count_workers(&self) -> usize {
@@ -328,6 +333,7 @@ impl ReaderDirectory {
     pub async fn monitor_workers(&self) {
         let mut monitors = BTreeMap::<WorkerId, (Arc<Worker>, AbortOnDropHandle<()>)>::new();
         let (mut last_update_time, mut last_decay_time, mut had_conditions) = (Instant::now(), Instant::now(), false);
+        let mut starvation_end = Instant::now();
         loop {
             self.pauses.record_tick();
             let table = self.get_table();
@@ -354,7 +360,12 @@ impl ReaderDirectory {
                 }
             }
             let elapsed = std::mem::replace(&mut last_update_time, Instant::now()).elapsed();
-            self.has_saturated_site.store(table.update_backlogs(elapsed), Relaxed);
+            let saturated_count = table.update_backlogs(elapsed);
+            if self.get_queue_delay() >= MIN_STARVED_QUEUE_DELAY {
+                starvation_end = Instant::now() + STARVATION_DURATION;
+            }
+            let is_starved = saturated_count >= MIN_STARVED_SITE_COUNT && Instant::now() < starvation_end;
+            self.has_saturated_site.store(saturated_count > 0 && !is_starved, Relaxed);
             self.queue_delay_us.store(compute_median_queue_delay(table.workers.values()).as_micros() as u32, Relaxed);
             self.link_delay_us.store(compute_median_link_delay(table.workers.values()).as_micros() as u32, Relaxed);
             self.read_delay_us.store(table.update_read_delay().as_micros() as u32, Relaxed);

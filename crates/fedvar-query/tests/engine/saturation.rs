@@ -169,3 +169,15 @@ async fn site_that_ends_no_task_refuses_no_query_and_extends_no_timeout() {
     assert_eq!(join_all((0..100).map(run_query)).await, [QueryState::Partial; 100]);
     assert!(start_time.elapsed() < Duration::from_secs(12), "{:?}", start_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlogs_that_a_lack_of_cpu_causes_at_many_sites_limit_no_site() {
+    let cluster = Arc::new(Cluster::start(create_many_datasets()).await);
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_secs(2)));
+    let condition = SiteCondition { is_backlogged: true, ..SiteCondition::default() };
+    let list_conditions = || (0..30).map(|index| (format!("s{index}").into(), condition)).collect();
+    cluster.workers.lock().site_conditions = WORKERS.map(|id| (id, list_conditions())).into();
+    cluster.workers.lock().queue_delay = Duration::from_millis(20);
+    cluster.run_query(build_request()).await;
+    assert_all_admitted(&offer_requests(&cluster, "user", [2000, 30, 2], build_request(), LONG_WAIT).await, 2100);
+}
