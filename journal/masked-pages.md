@@ -72,6 +72,9 @@ The test of each gap of a sparse set is the largest part of a miss. Four loops w
 
 The guess that mispredicted branches dominate was wrong. Most gaps of a set of missing calls have two bytes, so a loop over bytes does twice the work.
 
+The first version declined a dataset with a stratum whose people had all withdrawn. That is common where each patient has a file, and `feature_pairs` therefore never took the path, which
+only its metric showed. The condition was needless, and without it that test separates 35 pages.
+
 ## Costs
 
 - A miss of `records` reads 7% more bytes, and a dataset's second request. The Counts pages of exomes are read ahead and cached like any others.
@@ -83,7 +86,10 @@ The guess that mispredicted branches dominate was wrong. Most gaps of a set of m
 The first read of each Calls page. At 1,000 queries/s, uniform `records` cover 1.2 genomes of `consortium` in 120 s, so by calculation about 40% of the masked bytes hit in such a run, and 20% at 400/s.
 Only minutes of traffic, or a summarized withdrawal, remove the rest. A variant's miss does not fill the masked pages.
 
+The edges of a count or a scan still read Dosages and Calls pages, about 9 of a scan's 11 MB. The withdrawn people's dosages can also be subtracted, so each edge could start at the nearer
+checkpoint. That would halve its Calls pages, an estimated 20% of those bytes, and was not built.
+
 ## Tests
 
-`masked_pages_give_the_answers_of_calls_pages` compares rows, baselines, lookups and counts with those from all remaining people, on 300 seeded models.
+`masked_pages_give_the_answers_of_calls_pages` compares rows, baselines, lookups and counts with those from all remaining people, on 300 seeded models; 2,000 passed once.
 `masked_pages_answer_without_a_read_until_the_next_withdrawal` shows the hits, and that a second withdrawal uses none of them.

@@ -91,15 +91,13 @@ impl Evaluator<'_> {
         self.groups.is_none() && self.uses_stored_strata()
     }
 
-    /// Returns the withdrawn people if the query counts exactly all others, and each stratum has one of those. Its counts
-    /// are then the stored ones minus theirs.
+    /// Returns the withdrawn people if the query counts exactly all others. Its counts are then the stored ones minus theirs.
     pub fn select_withdrawn_people(&self) -> Result<&Group, Unsupported> {
         let Some([Group { person_counts, withdrawn: Some(withdrawn), people: _ }]) = self.groups else {
             return Err(Unsupported);
         };
         let mut counts = person_counts.iter().zip(&withdrawn.person_counts).zip(self.strata.person_counts());
-        let is_remainder =
-            counts.all(|((&count, withdrawn_count), &total)| count > 0 && count + withdrawn_count == total);
+        let is_remainder = counts.all(|((&count, withdrawn_count), &total)| count + withdrawn_count == total);
         if is_remainder && self.uses_stored_strata() { Ok(withdrawn) } else { Err(Unsupported) }
     }
 

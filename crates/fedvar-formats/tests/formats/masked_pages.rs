@@ -8,8 +8,10 @@ use fedvar_evaluate::{Operation, RegionAnswer, RowKey, Selection, TaskAnswer, Va
 use fedvar_formats::summary::{
     MaskedPlan, Page, PagePlan, PageRead, PageSource, PagedContig, PagedSummary, Precision, WithdrawnCount,
 };
+use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -47,6 +49,22 @@ impl MaskedDataset {
         let unmasked_query = create_query(&model, summary_query.strata.clone(), &[(0..PERSON_COUNT).collect()]);
         let mut query = create_query(&model, summary_query.strata, &[remaining_people]);
         query.options.lists_possible_intervals = random.random_bool(0.2);
+        query.options.filter = random.random_bool(0.25).then(|| {
+            let variant_types = *[TypeSet::ALL, TypeSet::SMALL, TypeSet::STRUCTURAL].choose(random).unwrap();
+            let lengths = [0..=u64::MAX, 0..=30, 2..=u64::MAX].choose(random).unwrap().clone();
+            VariantFilter {
+                variant_types,
+                lengths,
+                implied_types: TypeSet::ALL,
+                positions: 0..=u64::MAX,
+                ends: 0..=u64::MAX,
+                region_start: 0,
+                reference: None,
+                alternate: None,
+                overlap: None,
+            }
+            .into()
+        });
         let contig = PagedSummary::parse(&summary, summary.len() as u64).unwrap().contigs.remove(&query.contig)?;
         let variants = model.list_variants().into_iter().collect();
         Some(Self {
