@@ -24,6 +24,9 @@ fn answer_operation(
 ) -> Option<TaskAnswer> {
     let evaluator = query.create_evaluator();
     let mut precision = Precision::predict(&evaluator, operation);
+    if file.len().is_multiple_of(2) {
+        precision = precision.with_counted_people();
+    }
     loop {
         let plan = PagePlan::new(sources, &evaluator, operation, precision);
         let pages: Vec<_> =

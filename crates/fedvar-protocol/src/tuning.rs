@@ -107,8 +107,8 @@ pub struct WorkerTuning {
     pub caches_common_sums: bool,
     /// Counts regions from RegionCounts pages. Off gives the cost of summaries without them (journal/region-counts.md).
     pub reads_region_counts: bool,
-    /// Reads the neighbors of a sparse contig's page with it. Off, an empty cache fills about ten times more slowly
-    /// (journal/read-ahead.md).
+    /// Reads the neighbors of a sparse contig's page with it. Off saves a fifth of the bytes, but regions then need 40
+    /// to 70% more requests while the cache fills. Turn it off only to measure it (journal/read-ahead.md).
     pub reads_ahead: bool,
     /// A variant with fewer carriers is never common. Only tests lower it, because a rare variant can identify a patient.
     pub min_common_carrier_count: u16,

@@ -110,6 +110,11 @@ impl Evaluator<'_> {
         }
     }
 
+    /// Returns whether some file covers a part of `interval`.
+    pub fn covers_any_base(&self, interval: Interval) -> bool {
+        self.coverage.measure_coverage(interval, self.options.get_types(), |_| true) != Coverage::None
+    }
+
     /// Sets how much of `intervals` the dataset covers.
     fn add_coverage(&self, intervals: &[Interval], answer: &mut RegionAnswer) {
         let (coverage, types) = (self.coverage, self.options.get_types());

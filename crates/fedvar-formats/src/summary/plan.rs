@@ -165,13 +165,15 @@ struct SourcePlanner<'a> {
 }
 
 impl SourcePlanner<'_> {
-    /// A saturated region is left to the Counts pages, which have the same size and can be resident.
+    /// A saturated region is left to the Counts pages, which have the same size and can be resident. An uncovered one
+    /// usually has no hit, and would then need a second read.
     fn plan_region_counts(&self, selection: Selection) -> Option<RegionCountsPlan> {
         let totals = self.evaluator.select_region_totals().ok()?;
-        if self.source.file.is_some() || selection.min_position > 0 || self.is_saturated(selection) {
-            return None;
-        }
-        RegionCountsPlan::new(self.source.contig, selection.interval, totals.pass_only)
+        let is_suitable = self.source.file.is_none()
+            && selection.min_position == 0
+            && !self.is_saturated(selection)
+            && self.evaluator.covers_any_base(selection.interval);
+        is_suitable.then(|| RegionCountsPlan::new(self.source.contig, selection.interval, totals.pass_only))?
     }
 
     /// Replaces as much of `selection` as possible by totals, outside `shared_intervals`.

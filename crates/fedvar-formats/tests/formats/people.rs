@@ -7,8 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_coverage::{CallSet, CallSetId};
 use fedvar_evaluate::{
-    ContigCoverage, Declarations, EvaluationOptions, FileColumns, FileProfile, Group, Operation, PersonNumber,
-    RegionAnswer, SampleNumbering, SampleSet, Selection, Strata, StrataBuilder, TaskAnswer, VariantCounts,
+    ContigCoverage, Coverage, Declarations, EvaluationOptions, FileColumns, FileProfile, Group, Operation,
+    PersonNumber, RegionAnswer, SampleNumbering, SampleSet, Selection, Strata, StrataBuilder, TaskAnswer,
+    VariantCounts,
 };
 use fedvar_evaluate::{KeyPage, Probe, search_keys};
 use fedvar_formats::summary::{PagedSummary, Section};
@@ -305,6 +306,7 @@ impl Dataset {
             answer
         });
         assert_eq!(actual, expected, "{selection:?}");
+        assert!(!has_counts || actual.coverage != Some(Coverage::None), "an uncovered region is read once");
         has_counts
     }
 
