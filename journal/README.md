@@ -89,10 +89,12 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [questions](questions.md): Checking and timing the questions
 - [quota-and-order](quota-and-order.md): What the quota counts, and the order of pages
 - [range-sizes](range-sizes.md): Small against merged ranges
+- [read-ahead](read-ahead.md): Reading ahead in sparse contigs
 - [read-cost](read-cost.md): The workers' cost of a query
 - [record-decoder](record-decoder.md): Decoding records in pieces, and merging them by sample
 - [recovery-faults](recovery-faults.md): Faults in recovery and operation
 - [region-cost](region-cost.md): The cost of regions and of hot data
+- [region-counts](region-counts.md): Counting a region without sets of people
 - [registration](registration.md): Registration
 - [related-variants](related-variants.md): Related variants, and the share of inconclusive verdicts
 - [release-archive](release-archive.md): The release archive links against glibc 2.17
