@@ -52,6 +52,9 @@ Who waits for a running load:
 The changes of the score and of the waits were reasoned from the run above, and **none was measured alone**: on a shared machine, a cold start shows the other tenants. At first, only queries with tasks for half of their datasets waited.
 But a hot variant that does not wait needs the read window, where it can be refused, so that condition was removed.
 
+At full size and 400 queries/s, `1debbe57` had the updates and the score, the former condition, and many other changes. A coordinator had 480 MB of blocks after 7 s and 550 MB after 10 s. It refused 364 of the first 4,039
+queries, all for a site's queue, against 1,509 before.
+
 ## What remains
 
 A hot `records` query takes about 10 ms at the coordinator on the busy machine, against a budget of 15. No function has more than 6%: it plans, counts, stores and renders each of 600 datasets.

@@ -49,6 +49,8 @@ The steps, in the order in which they were built, each from one or two pairs:
 **The cost.** A row whose classes do not repeat has 22 bytes in place of 10, and so has every row of a query with `people`. Both generators repeat classes more than a cohort in which nearly
 every line has its own number of missing calls. No such real cohort was at hand to measure. The cache belongs to one task, so it gains nothing from the generators' period.
 
+The model tests of `fedvar-formats` still passed when the cache was never cleared at the edge of a target, so `shared_counts_equal_those_of_each_row` now tests that.
+
 ## What failed, or was not built
 
 - **Lanes of variable size** had the fewest bytes, but their decoding made adding rows slower than before (21 against 14 ms). We had counted cycles for a core with warm caches. Here a

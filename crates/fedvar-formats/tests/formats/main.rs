@@ -16,4 +16,5 @@ mod properties;
 mod random_vcf;
 mod real_files;
 mod record_fields;
+mod shared_counts;
 mod summaries;

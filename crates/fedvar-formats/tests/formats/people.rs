@@ -33,7 +33,7 @@ fn decode_file(file: &File) -> Records {
     decode_text(&file.format_vcf(), file.people.len() as u32, file.content.has_blocks())
 }
 
-fn decode_text(text: &str, sample_count: u32, keeps_spans: bool) -> Records {
+pub fn decode_text(text: &str, sample_count: u32, keeps_spans: bool) -> Records {
     let mut writer = BgzfWriter::new(Vec::new(), 0);
     writer.write_all(text.as_bytes()).unwrap();
     let bytes = Bytes::from(writer.finish().unwrap());
@@ -85,7 +85,7 @@ pub fn build_strata(files: &[(FileProfile, Vec<u32>)], excluded: &SampleSet) -> 
     (Arc::new(strata), columns)
 }
 
-fn sort_lines<'a>(records: &'a [Records], columns: &'a [FileColumns]) -> SortedLines<'a> {
+pub fn sort_lines<'a>(records: &'a [Records], columns: &'a [FileColumns]) -> SortedLines<'a> {
     SortedLines::new(
         records.iter().zip(columns).map(|(records, file)| FileRecords { records, file }),
         Default::default(),
