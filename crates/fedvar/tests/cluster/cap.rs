@@ -130,7 +130,8 @@ impl Fixture {
 /// Registers files that hold the same people.
 async fn register_copies(test: &TestCluster, id: &str, site: &str, paths: &[&str]) {
     let files: Vec<_> = paths.iter().map(|path| json!({"path": path, "sample_prefix": "copy"})).collect();
-    let request = serde_json::from_value(json!({"site": site, "assembly": "test", "files": files})).unwrap();
+    let request = json!({"site": site, "assembly": "test", "files": files, "allow_shared_names": true});
+    let request = serde_json::from_value(request).unwrap();
     test.client.register_dataset(id, &request, |_| {}).await.unwrap();
 }
 

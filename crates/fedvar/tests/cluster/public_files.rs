@@ -19,6 +19,7 @@ use crate::scanned_coverage::{ScannedCoverage, is_structural};
 const SAMPLED_VARIANT_COUNT: usize = 6;
 /// The number of evenly spaced SNVs that are queried in each file, for the share of inconclusive verdicts.
 const PROBE_COUNT: u64 = 500;
+const BUILDS: [&str; 2] = ["GRCh37", "GRCh38"];
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs ../shared/data/public; scripts/test runs it if that exists"]
@@ -26,6 +27,9 @@ async fn public_files_equal_a_full_scan() {
     let public_directory = get_repository_path("../shared/data/public");
     let cluster = TestCluster::start().await;
     let site = cluster.add_site("site", Behavior::default()).await;
+    for build in BUILDS {
+        cluster.add_assembly(build, None).await;
+    }
     let (mut file_count, mut dataset_count, mut row_count) = (0, 0, 0);
     for path in list_directory(&public_directory).iter().flat_map(|project| list_directory(project)) {
         let script = match path.extension().and_then(|extension| extension.to_str()) {
@@ -44,7 +48,14 @@ async fn public_files_equal_a_full_scan() {
             cluster.add_dataset(&id, "site", &id, &[&id]).await.unwrap();
             dataset_count += 1;
             for (contig, variants) in &contigs {
-                row_count += check_contig(&cluster, &id, contig, variants, &coverage).await;
+                let build = find_required_build(&cluster, &id, contig).await;
+                if let Some(build) = build {
+                    cluster.add_dataset(&id, "site", build, &[&id]).await.unwrap();
+                }
+                row_count += check_contig(&cluster, build.unwrap_or(&id), contig, variants, &coverage).await;
+                if build.is_some() {
+                    cluster.add_dataset(&id, "site", &id, &[&id]).await.unwrap();
+                }
             }
             if copy_index == 0 {
                 println!(
@@ -58,6 +69,13 @@ async fn public_files_equal_a_full_scan() {
     println!("{file_count} files, {dataset_count} datasets, {row_count} rows");
     assert!(file_count >= 40 && row_count > 100_000);
     cluster.assert_nodes_are_healthy();
+}
+
+/// Returns the assembly that a refusal of `contig` names. Only a human build's own ID has pseudoautosomal regions.
+async fn find_required_build(cluster: &TestCluster, assembly: &str, contig: &str) -> Option<&'static str> {
+    let error = cluster.run_query(json!({"kind": "exists", "assembly": assembly, "region": contig})).await.err()?;
+    assert!(matches!(ContigKey::new(contig).as_str(), "X" | "Y"), "{error}");
+    Some(BUILDS.into_iter().find(|build| error.to_string().contains(build)).unwrap_or_else(|| panic!("{error}")))
 }
 
 /// Copies the file once for each of its indexes, or indexes it with htslib. Returns the names of the copies.
