@@ -12,3 +12,18 @@
 A second reader confirmed from the code before the fix that the two lock orders were opposite, so the deadlock was possible. A search of the ledger, the result store, the grants, the
 queries, the watches and the coordinator for two locks that one function holds together found no other cycle. It does not follow calls. Release 0.4 then started three coordinators and a worker
 200 times, at a load average of 300 to 400 on 32 cores, and no start hung. That the deadlock caused the two hung starts remains likely and unproven.
+
+## A search before 0.5
+
+CI refused a release for two tests, and two more had failed under load. Three of the four led to a fault of the service: [stale data at another reader](bugs/flaky-stale-data-at-another-reader.md),
+[an outage before its breaker opens](bugs/flaky-outage-before-the-breaker-opens.md) and [a late plan](bugs/flaky-late-plan-loses-a-complete-site.md). [The fourth](bugs/flaky-gap-of-an-open-epoch.md) was the test's.
+
+| Method | Found |
+| --- | --- |
+| Each of 411 tests with simulated disks or sockets, repeated for 6 s or 150 times | Only the known one, in half of its runs. Tests of several seconds ran once or twice. |
+| A cluster on one or two cores | Nothing. The silence timeout grows when all workers are slow. |
+| Random stalls of up to 1.2 s in every process of 987 Python tests | Nothing |
+| One stall or pause at the step that the failure's log suggests | Both failures of stale data, and the outage |
+| A history run of 200 s in place of 45 s | The late plan |
+
+`answers_equal_the_model` spent a sixth of its CPU time in building a set of each file's people, to see whether it has one. Without that it takes 189 s on four threads, and has the common timeout of 16 minutes again.
