@@ -103,3 +103,22 @@ A query waits for the slowest of about 44 reads. In a model of that maximum, a f
 give a p99 of about 134 ms, for 1.26 requests a read. The table above shows that an earlier quantile alone loses, because it exhausts the budget. So a
 read that needed no hedge now earns more tokens, but only while the reader has more permits than interactive reads in a second. A site that has become
 slow earns none of those, and keeps its limit of 20% more reads.
+
+## The base latency (0.5)
+
+On `consortium`, hedges were 4% of the reads of the large sites, where the rule gives 10%. A site counts as congested above 1.5 times its lowest median, and that minimum came from the first 16 responses.
+After a burst, those are its fastest. So a site could count as congested for ten minutes, without early hedges and with split reads. The base is now the minimum of a mean over 2 s.
+
+A query waits for its most distant sites, where an earlier hedge gains the most time. They never hedged eagerly, because that needed more permits than reads in a second. From a median of 100 ms, half of the permits being free is now enough.
+A hedge stalls as often as a first attempt, so the third one starts at three times the delay instead of four.
+
+Two dependent rounds of 10 reads at a model site with a median of 150 ms, 10 queries a second (`wide_queries_wait_little_for_a_distant_site_or_for_stalled_hedges`):
+
+| Rules | p99 | Requests for a read |
+| --- | --- | --- |
+| Eager at distant sites and the even intervals, with the biased base | 1,659 ms | 1.04 |
+| + the smoothed base | 1,138 ms | 1.25 |
+
+The first two changes were not measured alone. Two rounds of 50 reads at a site that stalls 2% of them have a p99 of 405 ms in both rows. A hedge at the median would gain more at distant sites, but exceeds the 30% that members are told to expect.
+
+While a site has a backlog, only a read that a later one has overtaken is hedged; see [the limit on a saturated site](site-backlog.md).

@@ -14,3 +14,6 @@ It uses little of that.
 | One reader for such a site | A crash would put all of the site's permits into quarantine, and the site would have one worker's cache. |
 
 **Test.** `reader_with_a_low_demand_yields_its_share_of_a_byte_rate` is expected to fail.
+
+**A design that remains to be tried.** Each heartbeat reports the bytes that a reader's full bucket has forfeited, and the leader adds them to the bucket of a reader that waits. Shares and headroom then stay as they are.
+It needs a new message, and a bound on the credit in transit, so that the burst stays within 0.25 s. Finer shares alone cannot reach 87% at a cap of 40: one permit for each other reader leaves 85%.
