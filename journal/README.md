@@ -111,12 +111,14 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [sampled-files](sampled-files.md): What a sampled file can hide
 - [scale-out](scale-out.md): Scale-out on separate machines
 - [scan-order](scan-order.md): The order of scans' work
+- [scan-pacing](scan-pacing.md): Spreading a wave of scans
 - [search-bounds](search-bounds.md): Bounds of the comparison of haplotypes
 - [second-reading](second-reading.md): A second reading of version 0.2
 - [second-reading-of-0.4](second-reading-of-0.4.md): The second reading of 0.4
 - [second-reading-of-0.5](second-reading-of-0.5.md): The second reading of the tests that 0.4 had changed
 - [shared-scans](shared-scans.md): Shared scans
 - [simulation](simulation.md): Seeded simulation
+- [site-backlog](site-backlog.md): The limit on a saturated site
 - [site-health](site-health.md): Cut links and hung sites
 - [site-scheduling](site-scheduling.md): Sharing a site between scans and interactive reads
 - [site-server](site-server.md): The site server

@@ -341,7 +341,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [ledger-111-checkpoint-fills-every-disk](ledger-111-checkpoint-fills-every-disk.md): A checkpoint filled a disk that had less room than the state
 - [limits-101-unreserved-plans](limits-101-unreserved-plans.md): limits-101 and limits-102: plans without a reservation exhausted a coordinator's memory
 - [limits-103-permits-of-dead-workers](limits-103-permits-of-dead-workers.md): limits-103: the last permits went to dead workers
-- [limits-104-saturated-site](limits-104-saturated-site.md): A saturated site gives partial answers instead of busy responses
+- [limits-104-saturated-site](limits-104-saturated-site.md): A saturated site gave partial answers instead of busy responses
 - [limits-105-budget-charged-twice](limits-105-budget-charged-twice.md): limits-105: a change of the catalog charged a submission twice
 - [limits-106-unexplained-waits](limits-106-unexplained-waits.md): Four waits that the measurements of 0.4 did not explain
 - [limits-107-slow-at-a-low-median](limits-107-slow-at-a-low-median.md): The status called a site slow at a median of 37 ms, and healthy at 8 s
