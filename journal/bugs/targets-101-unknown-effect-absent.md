@@ -30,6 +30,9 @@ The filter classified two more kinds of variant rightly, but they were outside t
 
 A symbolic insertion just before an exon has its only base in the intron. That base is now read. Extending every interval instead changed the echoed `regions` of `p.Asp2`, which a rule case showed.
 
+A tester then found that `feature: cds` or `exon` cut that base off again, so `frameshift_variant` was "absent" beside an `<INS:ME:ALU>`. The default `padding` is now 1 for such conditions, as it is 2 for splice sites
+(`test_symbolic_insertion_before_an_exon_is_related_to_its_feature`). A stated `padding: 0` still leaves the base out: with `lof`, reading it would also count the acceptor's SNVs, which that user has excluded.
+
 A frameshift can keep residues before the first that changes, and only 10 were searched.
 
 | Option | Result |

@@ -34,6 +34,17 @@ def test_variant_of_unknown_effect_is_related_to_a_protein_target(federation, st
         assert {change: get_verdict(federation, target=f"GENE1 p.{change}") for change in expected} == expected
 
 
+@pytest.mark.parametrize(("strand", "position"), [("+", CODING_PARTS[1][0]), ("-", CODING_PARTS[1][1] + 1)])
+def test_symbolic_insertion_before_an_exon_is_related_to_its_feature(federation, strand, position):
+    gene = Gene(strand, CODONS)
+    register_genes(federation, [gene], gene.format_annotation())
+    request = {"gene": "GENE1", "filter": {"consequences": ["frameshift_variant"]}}
+    for insertion_position, expected in [(position, "inconclusive"), (3000, "absent")]:
+        register_records(federation, [gene.format_record(insertion_position, 0, "<INS>"), format_distant_snv(gene)])
+        verdicts = [get_verdict(federation, feature=feature, **request) for feature in ("gene", "exon", "cds")]
+        assert verdicts == [expected] * 3
+
+
 @each_strand
 def test_long_protein_deletion_needs_files_that_can_show_it(federation, strand):
     gene = Gene(strand, CODONS | {75: "TAC"})

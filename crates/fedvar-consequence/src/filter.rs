@@ -103,6 +103,11 @@ impl Condition {
         self.terms.contains(Intergenic) && self.protein_change.is_none()
     }
 
+    /// Returns whether it asks for a coding change that a symbolic insertion at an intron's last base can be.
+    pub fn keeps_intronic_insertions(&self) -> bool {
+        self.needs_insertion_anchors() && (self.protein_change.is_some() || self.keeps_coding_changes())
+    }
+
     /// Returns whether a symbolic insertion just before an exon can meet it, and is outside the bases of its terms.
     fn needs_insertion_anchors(&self) -> bool {
         match &self.protein_change {

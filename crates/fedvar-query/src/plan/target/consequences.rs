@@ -61,8 +61,9 @@ impl TargetResolver<'_> {
         let has_splice_sites = condition
             .as_ref()
             .is_some_and(|condition| condition.protein_change.is_none() && !condition.terms.is_disjoint(SPLICE_SITE));
-        if has_splice_sites && echo.feature.is_some_and(|feature| feature != GeneFeature::Gene) {
-            echo.padding.get_or_insert(SPLICE_SITE_LENGTH as u32);
+        if echo.feature.is_some_and(|feature| feature != GeneFeature::Gene) {
+            let anchor_length = condition.as_ref().is_some_and(Condition::keeps_intronic_insertions).then_some(1);
+            echo.padding = echo.padding.or(has_splice_sites.then_some(SPLICE_SITE_LENGTH as u32)).or(anchor_length);
         }
         if let Some(gene) = &mut echo.gene {
             *gene = PastedTarget::new(gene).into_text_for(self.get_build_name())?;
