@@ -35,3 +35,14 @@ A second tester showed that the first fix joined only the segments of one part o
 **Test.** `test_segments_are_joined_across_the_parts_of_a_region` and `test_segments_outside_the_region_are_joined`.
 
 `Target::find_open_allele_positions` had outlived its rule. It only kept hot blocks from a gene's feature that starts after the gene, and is deleted.
+
+## Segments that contain a transcript
+
+A third tester found that a gene in two adjacent segments was absent for `transcript_ablation` and `transcript_amplification`. Only the conditions on sizes and ends gave a seed its reach, but those terms need a length too.
+
+**Fix.** With either term, and so with `lof`, a segment's reach includes the transcripts that it overlaps. A run must then have the consequence, so the segments of a partial deletion leave the gene absent.
+Beside a condition on size the consequence of a run is still not tested, because only three of its possible spans are tried.
+
+**Cost.** Such a miss reads the segments of each transcript that has one.
+
+**Test.** `test_segments_of_one_person_can_contain_a_transcript`.

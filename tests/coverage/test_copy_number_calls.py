@@ -1,6 +1,9 @@
 """A deletion is not absent where a carrier's calls show a part of it, or where no caller could have seen it."""
 
+import itertools
+
 import pytest
+from support.simple_gene import register_gene
 from support.sources import check_verdicts, register_source, write_sources
 
 
@@ -86,6 +89,36 @@ def test_segments_outside_the_region_are_joined(federation, is_summary):
         ("900000-901000", {"min_length": 100_000}, "absent"),
     ):
         assert get_similar_verdict(federation, f"chr1:{region}", **condition) == expected, (region, condition)
+
+
+@pytest.mark.parametrize(("kind", "term"), [("DEL", "transcript_ablation"), ("DUP", "transcript_amplification")])
+def test_segments_of_one_person_can_contain_a_transcript(federation, kind, term):
+    """The gene spans 1,001 to 2,090."""
+    register_gene(federation)
+    federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 300})
+    for end, second_calls, expected in (
+        (3000, "0/1 0/0", "inconclusive"),
+        (2050, "0/1 0/0", "absent"),
+        (3000, "0/0 0/1", "absent"),
+    ):
+        segments = [(500, 1200, "0/1 0/0"), (1200, 1700, "0/1 0/0"), (1700, end, second_calls)]
+        records = [
+            f"chr1 {start} . N <{kind}> . PASS SVTYPE={kind};END={end} GT {calls}" for start, end, calls in segments
+        ]
+        directory = f"pair-{end}-{expected}"
+        name = federation.write_vcf(directory, "A B", records)
+        manifest = federation.write_table("files.tsv", name)
+        federation.run_command(
+            "summarize", "--manifest", manifest, "--reference", "reference.fa", "--output", directory
+        )
+        for source in ([name], ["--summary", directory]):
+            assert register_source(federation, source).returncode == 0
+            for query_kind, target in itertools.product(["exists", "count", "records"] * 2, ["GENE1", "chr1:1-1050"]):
+                result = federation.get_result(kind=query_kind, target=target, filter={"consequences": [term]})
+                assert result["verdict"] == expected, (source, query_kind, target)
+        if kind == "DEL":
+            result = federation.get_result(gene="GENE1", filter={"consequences": ["transcript_amplification"]})
+            assert result["verdict"] == "absent"
 
 
 def test_deletion_without_an_end_can_reach_a_later_region(federation):

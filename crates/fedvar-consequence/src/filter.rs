@@ -373,6 +373,18 @@ impl ConsequenceFilter {
         entries.filter(move |entry| entry.transcript.get_span().overlaps(reach))
     }
 
+    /// Returns the interval in which further calls can make the call `span` contain a transcript, or `None` if that
+    /// meets no term.
+    pub fn find_segment_reach(&self, span: Interval) -> Option<Interval> {
+        if self.is_protein_target() || self.condition.terms.is_disjoint(TranscriptAblation | TranscriptAmplification) {
+            return None;
+        }
+        let entries = &self.transcripts[self.transcripts.partition_point(|entry| entry.max_end < span.start)..];
+        let spans = entries.iter().map(|entry| entry.transcript.get_span()).take_while(|other| other.start <= span.end);
+        // The position of a symbolic allele is the base before its change.
+        Some(spans.filter(|other| other.overlaps(span)).reduce(Interval::enclose)?.extend_left(1).enclose(span))
+    }
+
     /// Returns whether `variant` meets the condition on a main transcript. `sequence` is the filter's contig.
     pub fn matches(&self, variant: &Variant, attributes: VariantAttributes, sequence: &dyn ContigSequence) -> bool {
         let mut is_intergenic =

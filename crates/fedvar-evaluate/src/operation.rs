@@ -18,7 +18,7 @@ use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
 use crate::quality::CallFilter;
 
-const SEQUENCE_INVARIANT: &str = "a consequence filter is planned only on a contig of the reference";
+pub(crate) const SEQUENCE_INVARIANT: &str = "a consequence filter is planned only on a contig of the reference";
 
 /// The variants whose certain interval overlaps `interval` and whose position is at least `min_position`.
 ///

@@ -6,9 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
+use fedvar_consequence::Match;
 use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::possible_interval::{Placement, PossibleInterval};
+use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::copy_numbers::{count_bases, is_copy_number_change};
@@ -17,7 +19,7 @@ use crate::EvaluateError;
 use crate::answer::RegionAnswer;
 use crate::block::{Block, Row};
 use crate::key::RowKey;
-use crate::operation::Selection;
+use crate::operation::{SEQUENCE_INVARIANT, Selection};
 use crate::sample_set::SetDecoder;
 
 /// A call can end this far before the end of its target, because targets are often padded.
@@ -193,6 +195,23 @@ impl Evaluator<'_> {
         Ok(self.search_runs(&segments?, &search))
     }
 
+    /// Returns the interval in which further calls can make the call `span` meet a further condition, if there is one.
+    fn find_segment_reach(&self, span: Interval) -> Option<Interval> {
+        let size_reach = self.options.filter.as_ref()?.find_segment_reach(span);
+        let transcript_reach = self.options.consequences.as_ref().and_then(|filter| filter.find_segment_reach(span));
+        size_reach.into_iter().chain(transcript_reach).reduce(Interval::enclose)
+    }
+
+    /// Returns whether the deletion or the duplication of `possible` can have the query's consequences.
+    fn may_have_consequence(&self, possible: &PossibleInterval) -> bool {
+        let alternate = if possible.types.contains(VariantClass::Duplication.into()) { "<DUP>" } else { "<DEL>" };
+        let Interval { start, end } = possible.interval;
+        let variant = Variant { position: start, reference: "N".into(), alternate: alternate.into(), end };
+        self.options.consequences.as_ref().is_none_or(|filter| {
+            filter.classify(&variant, Default::default(), self.sequence.expect(SEQUENCE_INVARIANT)) != Match::No
+        })
+    }
+
     /// Adds the seeds of `selection` to `answer`, which has no hit.
     pub(super) fn find_segment_seeds(
         &self,
@@ -204,7 +223,8 @@ impl Evaluator<'_> {
         // A segment can overlap the selection in only its first or its last base.
         let keeps_every_call = [selection.interval.start, selection.interval.end]
             .into_iter()
-            .all(|position| filter.find_segment_reach(Interval::new(position, position)).is_none());
+            .all(|position| filter.find_segment_reach(Interval::new(position, position)).is_none())
+            && self.options.consequences.iter().all(|filter| filter.find_segment_reach(selection.interval).is_none());
         if keeps_every_call || !is_copy_number_change(self.options.get_types()) {
             return Ok(());
         }
@@ -213,7 +233,7 @@ impl Evaluator<'_> {
             let span = row.key.span;
             if is_segment(&row.key)
                 && span.end >= self.options.min_end
-                && filter.find_segment_reach(span).is_some()
+                && self.find_segment_reach(span).is_some()
                 && self.count_row(&row, decoder)?.counts.exists()
             {
                 answer.segment_seeds.push(span);
@@ -224,7 +244,7 @@ impl Evaluator<'_> {
 
     /// Returns ascending selections that have every segment that can be joined with one of `seeds`.
     pub fn list_segment_selections(&self, seeds: &[Interval]) -> Vec<Selection> {
-        let reaches = seeds.iter().filter_map(|&seed| self.options.filter.as_ref()?.find_segment_reach(seed));
+        let reaches = seeds.iter().filter_map(|&seed| self.find_segment_reach(seed));
         let mut min_position = 0;
         let select_interval = |interval: Interval| Selection {
             interval,
@@ -253,10 +273,14 @@ impl Evaluator<'_> {
         // A search by ranges of breakpoints includes the shortest variant between them.
         let (max_start, min_end) = (*filter.positions.end(), *filter.ends.start());
         let target = filter.overlap.map(|overlap| overlap.region);
+        // The spans that a search tries for a size need not be those that have a consequence.
+        let has_size_seed = seeds.iter().any(|&seed| filter.find_segment_reach(seed).is_some());
         let search = RunSearch {
             target: target.or((max_start <= min_end).then(|| Interval::new(max_start, min_end))),
-            find_reach: &|call| seeds.binary_search(&call).ok().and_then(|_| filter.find_segment_reach(call)),
-            is_target: &|possible| self.options.keeps_possible(possible),
+            find_reach: &|call| seeds.binary_search(&call).ok().and_then(|_| self.find_segment_reach(call)),
+            is_target: &|possible| {
+                self.options.keeps_possible(possible) && (has_size_seed || self.may_have_consequence(possible))
+            },
         };
         self.search_runs(segments, &search)
     }
