@@ -97,3 +97,40 @@ hot variants too, and only 453 interactive queries completed.
 | | Runnable threads | 52 | 19 |
 
 After 10 s, the last ones wait for the slow sites, within 1.3 times the limit. Before, they wait for the largest site, whose limit gave all busy responses, and 13% of the service's time is the first touch of new memory.
+
+## After: `fbf0808d`, 70 s, seed 8101
+
+This machine had the same CPU as that of the first table, and also lost 1 to 2% of its time. The commit adds a wait before a site's first refusal, and exempts the loads of hot blocks from its limit.
+
+| Subject | Measure | 400/s: first 10 s | Afterwards | 1,000/s: first 10 s | Afterwards | Limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| Whole | Busy; partial | 0; 0 | 0; 0 | 38%; 0 | 0.08%; 0 | 0 |
+| | Worst class's p99 | 4,919 ms | 735 ms | Infinite | 2,138 ms | 665 ms |
+| | Service CPU for a query | 52 ms | 24 ms | 23 ms | 19 ms | 4.2 ms |
+| | Reads; MB; MB of the largest site, for a query of the whole run | | 37; 1.7; 0.75 | | 25; 1.1; 0.51 | 60; 0.3; 0.1 |
+| Median; p99, ms | Hot variant | 227; 2,726 | 6; 172 | 1,270; infinite | 11; 338 | |
+| | Uniform variant | 717; 2,527 | 73; 408 | Infinite | 107; 1,141 | |
+| | Hot region `count` | 1,177; 3,953 | 13; 458 | Infinite | 24; 829 | |
+| | Hot `records` | 628; 4,919 | 14; 559 | 2,591; infinite | 20; 791 | |
+| | Uniform region `count` | 1,781; 3,693 | 380; 666 | Infinite | 419; 1,624 | |
+| | Uniform `records` | 2,159; 4,760 | 429; 735 | Infinite | 476; 2,138 | |
+| | Scan, in the whole run | | 11,500; 22,700 | | 11,600; 27,000 | |
+| Machine | Computing; kernel and network; disk | 42%; 30%; 2% | 24%; 10%; 1% | 52%; 26%; 0 | 50%; 17%; 2% | |
+| | Idle; stolen | 26%; 1% | 63%; 2% | 20%; 1% | 31%; 1% | |
+| | Runnable threads | 55 | 16 | 53 | 36 | |
+| Processes | Workers; coordinators; sites | | 17%; 12%; 4% | | 33%; 26%; 7% | |
+
+The reads are below their "limit", because that assumes no cache for uniform queries, and the exomes' pages are now read ahead and kept. Warm, the key number at 400/s is 1.1 times its limit.
+At 1,000/s, the p99 after 10 s is mostly that of seconds 10 to 15, and of the first two seconds of the second wave. From second 32 on, each second's p99 over all classes is 460 to 660 ms.
+
+A third run at 1,000/s shared its machine with tests that took 30% of it, and lost another 5%. Half of its queries were busy throughout, and none was partial. So 1,000/s has little slack on 32 cores.
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+| --- | --- | --- |
+| 3 s and no busy response on empty caches | Every query is uncached until its hot block exists, and the three coordinators' loads compete with those queries. A fifth of the machine is idle meanwhile. Whether they wait for the largest site's link, its single thread in this test, or the nodes' threads was not measured. | At 1,000/s, the first block arrives after 4 s and the last after 9 s, with a read delay of 1.2 to 1.6 s |
+| 0.3 MB from the largest site | The first read of the Calls pages of datasets with withdrawals, and the Counts pages of `records`. Both are needed once for each position, and a run touches most positions only once. | [16.5 and 9.2 MB](masked-pages.md) for an uncached `records` |
+| 18 ms | A flat profile of cache misses: no function has over 7% of its process | [100 µs a task and 150 µs a read](fixed-costs.md); [rows at four times their floor](row-batches.md) |
+
+Not run: several machines, `consortium-outages`, killed nodes and `power-loss` at full size, and `consortium` at full size without RegionCounts pages. [That entry](region-counts.md) has the figure without them on 60 sites.
