@@ -129,8 +129,19 @@ A third run at 1,000/s shared its machine with tests that took 30% of it, and lo
 
 | Target | Obstacle | Measurement |
 | --- | --- | --- |
-| 3 s and no busy response on empty caches | Every query is uncached until its hot block exists, and the three coordinators' loads compete with those queries. A fifth of the machine is idle meanwhile. Whether they wait for the largest site's link, its single thread in this test, or the nodes' threads was not measured. | At 1,000/s, the first block arrives after 4 s and the last after 9 s, with a read delay of 1.2 to 1.6 s |
+| 3 s and no busy response on empty caches | Every query is uncached until its hot block exists, and the three coordinators' loads compete with those queries. The workers then take 58% of the machine, and 21% of their time is the first touch of new memory, which is slow in these virtual machines. The guess that the largest site's single thread is full was wrong: no site used over 0.4 cores. | At 1,000/s, the first block arrives after 4 s and the last after 9 s, with a read delay of 1.2 to 1.6 s |
 | 0.3 MB from the largest site | The first read of the Calls pages of datasets with withdrawals, and the Counts pages of `records`. Both are needed once for each position, and a run touches most positions only once. | [16.5 and 9.2 MB](masked-pages.md) for an uncached `records` |
 | 18 ms | A flat profile of cache misses: no function has over 7% of its process | [100 µs a task and 150 µs a read](fixed-costs.md); [rows at four times their floor](row-batches.md) |
 
-Not run: several machines, `consortium-outages`, killed nodes and `power-loss` at full size, and `consortium` at full size without RegionCounts pages. [That entry](region-counts.md) has the figure without them on 60 sites.
+The profile of the first 4 s is from a further run on a machine with an older CPU, where 55% of the first 10 s were busy.
+
+## Other runs of `fbf0808d`
+
+Both had that older CPU.
+
+| Run | Stolen | Result |
+| --- | --- | --- |
+| 400/s for 70 s, seed 8101, with `--tuning worker.reads_region_counts=false`, as for summaries without the section | 15% | 63 reads, 2.9 MB, and 0.99 MB from the largest site for a query; 50 ms of CPU; 15% busy, 2 partial; scans 75 s. With the section, 37 reads, 1.7 MB and 0.75 MB. The times have no baseline on this machine. |
+| `power-loss` on `full` at peak load, seed 8103 | 1% | None busy or partial. A p99 of 7.8 s at the onset, and 184 ms after the recovery. |
+
+Not run: several machines, `consortium-outages`, and killed nodes at 60% of the highest rate.
