@@ -8,4 +8,6 @@
 
 **Test.** `tests/clients/test_lost_input.py`.
 
-**Open.** A region has no `unknown_quality_carrier_count`, which needs one more set of people in each task (`test_region_counts_the_carriers_of_unknown_quality`, expected to fail).
+**A region's quality.** Its `high_quality` count did not say that it includes carriers without quality fields. It now has `unknown_quality_carrier_count`, and so has `combine`.
+No stored total answers such a count, so every path visits the rows, and unites one more set of people. Queries without `calls` do no further work.
+A carrier counts if *any* of their variants lacks a field. "Only such variants" would miss a person who reaches `min_dosage` with one. The test is in `tests/counts/test_call_quality.py`.

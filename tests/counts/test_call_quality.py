@@ -112,6 +112,35 @@ def test_counts_equal_those_without_the_failing_calls(federation, seed):
         assert filtered_count > 0
 
 
+def test_region_and_combination_count_the_carriers_of_unknown_quality(federation):
+    high, unknown, low, reference = "0/1:15,15:30:99", "0/1:.:.:.", "0/1:2,2:4:99", "0/0:30,0:30:99"
+    records = [
+        f"chr1 100 . A G . PASS . GT:AD:DP:GQ {high} {unknown} {unknown} {low} {reference}",
+        f"chr1 200 . A G . PASS . GT:AD:DP:GQ {high} {high} {reference} {reference} {reference}",
+        f"chr1 300 . A G . q10 . GT:AD:DP:GQ {reference} {reference} {reference} {unknown} {reference}",
+        "chr1 400 . A <DEL> . PASS END=900 GT 0/0 0/0 0/0 0/0 0/1",
+    ]
+    name = federation.write_vcf("cohort", "A B C D E", records, HEADER_LINES)
+    federation.write_table("sheet.tsv", "sample status", "A case", "B case", "C control", "D control", "E control")
+    variants = ["chr1:100:A:G", "chr1:200:A:G"]
+    for source in write_sources(federation, [name]):
+        options = ("--samples=sheet.tsv", "--queryable-columns=status", "--min-cohort-size=1")
+        assert register_source(federation, source, *options).returncode == 0
+        for request, expected in (
+            ({"region": "chr1"}, (5, 3)),
+            ({"region": "chr1:200-200"}, (2, 0)),
+            ({"region": "chr1", "pass_only": True}, (4, 2)),
+            ({"region": "chr1", "min_dosage": 2}, (2, 1)),
+            ({"region": "chr1", "people": {"status": ["case"]}}, (2, 1)),
+            ({"region": "chr1", "group_by": ["status"]}, (5, 3)),
+            ({"variants": variants, "combine": "any"}, (3, 2)),
+            ({"variants": variants, "combine": "all"}, (2, 1)),
+        ):
+            result = federation.get_result(calls="high_quality", **request)
+            assert (result["carrier_count"], result["unknown_quality_carrier_count"]) == expected, (source, request)
+        assert "unknown_quality_carrier_count" not in federation.get_result(region="chr1")
+
+
 def test_summary_update_keeps_the_qualities(federation):
     names = []
     for name, quality in (("A", 5), ("B", 99)):

@@ -6,13 +6,6 @@ from support.browser import send_list
 from support.known_bugs import check_promise
 
 
-@pytest.mark.known_bug("clients-112", "a region does not say that its high-quality carriers have no quality fields")
-def test_region_counts_the_carriers_of_unknown_quality(service):
-    result = service.run_query(kind="count", region="chr17:101-101", calls="high_quality")["result"]
-    assert result["carrier_count"] > 0
-    check_promise(result.get("unknown_quality_carrier_count") == result["carrier_count"], result)
-
-
 @pytest.mark.known_bug("clients-113", "the page's download of a list names an invalid row by its index")
 def test_download_names_the_row_of_an_error(page, spreadsheet):
     page.locator("input[type=file]").set_input_files(spreadsheet)

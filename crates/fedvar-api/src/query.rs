@@ -341,7 +341,8 @@ pub struct QueryResult {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub low_quality_carrier_count: Nullable<u64>,
-    /// The other carriers who lack a field that the rule needs.
+    /// The other carriers who lack a field that the rule needs. For a region or `combine` with `calls: high_quality`,
+    /// the carriers who lack one for any of their variants.
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub unknown_quality_carrier_count: Nullable<u64>,

@@ -121,6 +121,8 @@ pub struct LookupDetails {
     pub group_counts: Vec<VariantCounts>,
     /// By group, for [`crate::EvaluationOptions::returns_carriers`].
     pub carriers: Vec<SampleSet>,
+    /// Beside `carriers`: see [`RegionAnswer::unknown_quality_carriers`].
+    pub unknown_quality_carriers: SampleSet,
     pub related_variants: Vec<RelatedVariant>,
     /// For an ALT that is not spelled out, each matching variant with its counts minus `baseline`.
     pub rows: Vec<(Variant, VariantCounts)>,
@@ -146,7 +148,8 @@ impl LookupDetails {
             self.rows.iter().map(|row| &row.0).chain(self.related_variants.iter().map(|entry| &entry.variant));
         let variant_sizes =
             variants.map(|variant| size_of::<Variant>() + variant.reference.len() + variant.alternate.len());
-        let sets = self.carriers.iter().chain([&self.unknown_value_carriers, &self.unfiltered_carriers]);
+        let other_sets = [&self.unknown_quality_carriers, &self.unknown_value_carriers, &self.unfiltered_carriers];
+        let sets = self.carriers.iter().chain(other_sets);
         let set_sizes = sets.map(|carriers| size_of_val(carriers.as_words()));
         size_of_val(&*self.group_counts) + variant_sizes.chain(set_sizes).sum::<usize>()
     }
@@ -225,6 +228,11 @@ pub struct RegionAnswer {
     pub unfiltered: Option<Box<Self>>,
     /// The carriers in `undecided`, once [`Self::count_people`] has taken that.
     pub unknown_value_carrier_count: u64,
+    /// For a count with [`crate::CallFilter::HighQuality`]: who carries some variant with [`crate::CallQuality::Unknown`].
+    /// It can have people who are in no group.
+    pub unknown_quality_carriers: SampleSet,
+    /// The carriers of `groups` among those, once [`Self::count_people`] has taken them.
+    pub unknown_quality_carrier_count: u64,
     /// For [`crate::EvaluationOptions::lists_possible_intervals`], each with the carriers of its records.
     pub possible_intervals: Vec<(PossibleInterval, u32)>,
 }
@@ -260,7 +268,11 @@ impl RegionAnswer {
             self.evidence.add_reason_if(has_other_record, Reason::RelatedVariants);
         }
         self.evidence.witnesses.has_witness &= !self.lacks_required_witness;
-        self.groups.iter_mut().for_each(|totals| totals.count_people(is_existence_test));
+        let unknown_quality_carriers = std::mem::take(&mut self.unknown_quality_carriers);
+        for totals in &mut self.groups {
+            self.unknown_quality_carrier_count += unknown_quality_carriers.intersect(&totals.carriers).count_samples();
+            totals.count_people(is_existence_test);
+        }
     }
 
     pub(crate) fn add_dosages(&mut self, dosages: Option<Box<RegionDosages>>) {
@@ -286,6 +298,8 @@ impl RegionAnswer {
             undecided,
             unfiltered,
             unknown_value_carrier_count,
+            unknown_quality_carriers,
+            unknown_quality_carrier_count,
             possible_intervals,
         } = other;
         assert!(self.carrier_counts.is_none() && carrier_counts.is_none(), "numbers of carriers cannot be united");
@@ -296,6 +310,8 @@ impl RegionAnswer {
             answer.into_iter().for_each(|answer| own_answer.get_or_insert_default().append(*answer));
         }
         self.unknown_value_carrier_count += unknown_value_carrier_count;
+        self.unknown_quality_carriers.insert_all(&unknown_quality_carriers);
+        self.unknown_quality_carrier_count += unknown_quality_carrier_count;
         self.evidence.merge(&evidence);
         let mut other_groups = groups.into_iter();
         for (totals, other_totals) in self.groups.iter_mut().zip(&mut other_groups) {
@@ -339,6 +355,8 @@ impl RegionAnswer {
             undecided: _,
             unfiltered: _,
             unknown_value_carrier_count: _,
+            unknown_quality_carriers: _,
+            unknown_quality_carrier_count: _,
         } = first_base;
         self.evidence.witnesses.merge(&evidence.witnesses);
         self.evidence.reasons |= evidence.reasons;
@@ -355,6 +373,7 @@ impl RegionAnswer {
         size_of::<Self>()
             + self.dosages.as_ref().map_or(0, |dosages| dosages.memory_size())
             + sets_size
+            + size_of_val(self.unknown_quality_carriers.as_words())
             + self.rows.byte_count()
             + self.baseline.byte_count()
             + other_answers.map(|answer| answer.estimate_size()).sum::<usize>()

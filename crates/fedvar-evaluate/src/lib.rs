@@ -76,7 +76,7 @@ pub use merged::region::{MergedRegion, RegionCounts};
 pub use merged::{MergedBlock, RowSelection};
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection, Surroundings};
 pub use prefetch::PREFETCHED_DATASET_COUNT;
-pub use quality::{CallFilter, CallQuality};
+pub use quality::{CallFilter, CallQuality, has_call_quality};
 pub use row_batch::{RowBatch, RowCursor};
 pub use row_table::{AddedRows, ROW_TABLE_LENGTH, RowTable, RowTotals};
 pub use sample_set::{PersonNumber, SampleSet};

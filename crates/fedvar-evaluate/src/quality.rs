@@ -1,6 +1,14 @@
 //! The predicate on calls. The decoder judges each call, and blocks are built for one [`CallFilter`].
 
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
+
+/// Returns whether the rule for quality applies to a variant of `types`: only nuclear small variants are judged.
+#[inline]
+pub fn has_call_quality(contig: &ContigKey, types: TypeSet) -> bool {
+    TypeSet::SMALL.contains(types) && !contig.is_mitochondrial()
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CallFilter {

@@ -219,7 +219,7 @@ impl Evaluator<'_> {
             }
         }
         if self.options.returns_carriers {
-            details.carriers = self.collect_carriers(rows, decoder)?;
+            details.carriers = self.collect_carriers(rows, decoder, &mut details.unknown_quality_carriers)?;
             if result.counts.exists() || self.options.can_keep_query(&lookup.variant) {
                 details.people = Some(self.identify_people(key, blocks, rows, result)?.into());
             }
@@ -279,10 +279,15 @@ impl Evaluator<'_> {
     }
 
     /// Returns the carriers in each group.
-    fn collect_carriers(&self, rows: &[Row<'_>], decoder: &mut SetDecoder) -> Result<Vec<SampleSet>, EvaluateError> {
+    fn collect_carriers(
+        &self,
+        rows: &[Row<'_>],
+        decoder: &mut SetDecoder,
+        unknown_quality_carriers: &mut SampleSet,
+    ) -> Result<Vec<SampleSet>, EvaluateError> {
         let mut carriers = SampleSet::default();
         for row in rows {
-            self.insert_carriers(row, decoder, &mut carriers)?;
+            self.insert_judged_carriers(row, decoder, [&mut carriers, unknown_quality_carriers])?;
         }
         let Some(groups) = self.groups else { return Ok(vec![carriers]) };
         Ok(groups.iter().map(|group| carriers.intersect(&group.people)).collect())

@@ -10,6 +10,7 @@ use crate::block::{Block, ClassMembers, Detail, Row, Totals};
 use crate::coverage::Coverage;
 use crate::dosages::RegionDosages;
 use crate::operation::{Operation, Selection};
+use crate::quality::{CallFilter, CallQuality, has_call_quality};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, for_each_set_bit};
 use crate::strata::Group;
 use crate::track::Tracks;
@@ -257,7 +258,8 @@ impl Evaluator<'_> {
                     } else if self.options.keeps_variant(&row.key, self.sequence) {
                         self.add_alleles(&row, &mut decoder, answer)?;
                         if !has_all_carriers {
-                            self.insert_carriers(&row, &mut decoder, &mut carriers)?;
+                            let sets = [&mut carriers, &mut answer.unknown_quality_carriers];
+                            self.insert_judged_carriers(&row, &mut decoder, sets)?;
                         }
                     }
                     Ok(ControlFlow::Continue(()))
@@ -285,7 +287,7 @@ impl Evaluator<'_> {
             // A record without a genotype can be anybody's, in any number of copies.
             let has_uncounted_evidence = self.count_row(&row, decoder)?.counts.has_uncounted_evidence();
             answer.evidence.add_reason_if(has_uncounted_evidence, Reason::RelatedVariants);
-            self.insert_carriers(&row, decoder, &mut carriers)?;
+            self.insert_judged_carriers(&row, decoder, [&mut carriers, &mut answer.unknown_quality_carriers])?;
             row.visit_members(Detail::Carriers, self.strata.number_count(), decoder, |class, _, members| {
                 let genotype =
                     class.call.get_genotype(self.options.pass_only).filter(|genotype| genotype.copy_count > 0);
@@ -337,6 +339,27 @@ impl Evaluator<'_> {
         row.visit_carriers(self.strata.number_count(), decoder, |call, people| {
             if call.get_copy_count(self.options.pass_only) > 0 {
                 carriers.insert_members(people);
+            }
+        })
+    }
+
+    /// Does [`Self::insert_carriers`], and also finds the [`RegionAnswer::unknown_quality_carriers`].
+    #[inline]
+    pub(super) fn insert_judged_carriers(
+        &self,
+        row: &Row<'_>,
+        decoder: &mut SetDecoder,
+        [carriers, unknown_quality_carriers]: [&mut SampleSet; 2],
+    ) -> Result<(), EvaluateError> {
+        if self.options.calls == CallFilter::All || !has_call_quality(self.contig, row.key.classify()) {
+            return self.insert_carriers(row, decoder, carriers);
+        }
+        row.visit_carriers(self.strata.number_count(), decoder, |call, people| {
+            if call.get_copy_count(self.options.pass_only) > 0 {
+                carriers.insert_members(people);
+                if call.get_quality(self.options.pass_only) == Some(CallQuality::Unknown) {
+                    unknown_quality_carriers.insert_members(people);
+                }
             }
         })
     }

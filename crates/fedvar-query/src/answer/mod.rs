@@ -21,7 +21,7 @@ mod sites;
 use std::sync::Arc;
 
 use fedvar_api::query::{
-    DatasetFrequency, DatasetRow, Matching, QueryFailure, QueryKind, QueryRequest, UnconsultedReason,
+    Calls, DatasetFrequency, DatasetRow, Matching, QueryFailure, QueryKind, QueryRequest, UnconsultedReason,
     VariantConsequence,
 };
 use fedvar_evaluate::{Coverage, Decision, HitCounts};
@@ -74,6 +74,9 @@ pub(crate) struct Answer {
     /// With `people`: for regions, and for `combine`.
     #[serde(default)]
     pub unknown_value_carrier_count: Option<u64>,
+    /// With `calls: high_quality`: for regions, and for `combine`.
+    #[serde(default)]
+    pub unknown_quality_carrier_count: Option<u64>,
     /// With `dataset_limit`: the first rows of each dataset of `sites`.
     pub dataset_rows: Vec<Vec<DatasetRow>>,
     /// With `include_consequences`: that of the variant, or of each entry of the list.
@@ -278,6 +281,8 @@ impl Answer {
         let (sites, dataset_rows) = (builder.build_sites(), builder.list_dataset_rows());
         let contigs = plan.target.contigs.iter().filter(|_| rows.row_count() > 0);
         let contig_names = contigs.map(|contig| contig.name.clone()).collect();
+        let has_quality_count =
+            plan.echo.calls == Some(Calls::HighQuality) && !matches!(target, TargetAnswer::Variant(_));
         Self {
             sites,
             omitted_sites: OmittedSites::default(),
@@ -293,6 +298,7 @@ impl Answer {
             consequences: plan.target.consequences.entries.clone(),
             unknown_value_carrier_count: (plan.echo.people.is_some() && plan.echo.has_single_verdict())
                 .then(|| merger.count_unknown_value_carriers()),
+            unknown_quality_carrier_count: has_quality_count.then(|| merger.count_unknown_quality_carriers()),
             dataset_rows,
             findings: if plan.purpose == Purpose::Subquery { merger.list_findings() } else { DatasetFindings::new() },
         }

@@ -67,6 +67,7 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
             let is_excluded = || answer.target.get_variants().iter().any(|variant| variant.is_excluded);
             if renderer.has_counts && answer.decision != Decision::Present && is_excluded() {
                 (result.carrier_count, result.allele_count) = (Some(None), Some(None));
+                result.unknown_quality_carrier_count = result.unknown_quality_carrier_count.map(|_| None);
                 result.groups.iter_mut().for_each(Vec::clear);
                 for site in document.sites.iter_mut().filter(|site| site.state == SiteState::Complete) {
                     (site.carrier_count, site.allele_count) = (Some(None), Some(None));
@@ -284,6 +285,9 @@ impl<'a> Renderer<'a> {
         (result.carrier_count, result.allele_count) = render_counts(counts, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());
         result.unknown_value_carrier_count = answer.unknown_value_carrier_count;
+        // It is null, or left out, like the carriers of whom it is a part.
+        result.unknown_quality_carrier_count = (answer.unknown_quality_carrier_count.zip(result.carrier_count))
+            .map(|(count, carrier_count)| carrier_count.map(|_| count));
         result.groups = self.render_groups(&answer.groups, true).filter(|_| self.has_counts);
         match &answer.target {
             TargetAnswer::Regions => {}

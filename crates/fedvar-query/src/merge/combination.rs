@@ -17,6 +17,8 @@ struct CombinedGroup {
 #[derive(Default)]
 pub(super) struct Combination {
     groups: Vec<CombinedGroup>,
+    /// Those of any entry.
+    unknown_quality_carriers: SampleSet,
     unknown_value_carriers: SampleSet,
     /// See [`fedvar_evaluate::LookupDetails::unfiltered_carriers`].
     unfiltered_carriers: SampleSet,
@@ -52,6 +54,7 @@ impl Combination {
             let details = result.details.get_or_insert_default();
             self.reasons |= result.reasons & Reason::RelatedVariants;
             self.has_hidden_record |= details.has_hidden_record;
+            self.unknown_quality_carriers.insert_all(&std::mem::take(&mut details.unknown_quality_carriers));
             for (combined_people, people) in [
                 (&mut self.unknown_value_carriers, std::mem::take(&mut details.unknown_value_carriers)),
                 (&mut self.unfiltered_carriers, std::mem::take(&mut details.unfiltered_carriers)),
@@ -97,6 +100,12 @@ impl Combination {
     pub fn count_unknown_value_carriers(&self, operation: SetOperation, variant_count: usize) -> u64 {
         let has_people = operation == SetOperation::Union || self.lookup_count == variant_count;
         if has_people { self.unknown_value_carriers.count_samples() } else { 0 }
+    }
+
+    pub fn count_unknown_quality_carriers(&self, operation: SetOperation, variant_count: usize) -> u64 {
+        let has_people = operation == SetOperation::Union || self.lookup_count == variant_count;
+        let groups = self.groups.iter().filter(|_| has_people);
+        groups.map(|group| self.unknown_quality_carriers.intersect(&group.carriers).count_samples()).sum()
     }
 
     /// A dataset has fewer lookups than `variant_count` if it lacks the contig of a variant.

@@ -43,6 +43,8 @@ pub(crate) struct DatasetTotals {
     pub(super) unknown_value_indexes: Vec<Vec<usize>>,
     /// For regions and for `combine`, once the dataset is finished.
     pub(super) unknown_value_carrier_count: u64,
+    /// The same, and only with `calls: high_quality`.
+    pub(super) unknown_quality_carrier_count: u64,
     /// By group, for regions and for `combine`, once the dataset is finished.
     pub(super) group_counts: Vec<GroupCounts>,
     /// By contig index, for [`crate::plan::Plan::lists_possible_intervals`]. A count can lack some carriers.
@@ -100,6 +102,7 @@ impl DatasetTotals {
             self.coverage = self.coverage.min(Some(Coverage::Part));
         }
         self.unknown_value_carrier_count = region.unknown_value_carrier_count;
+        self.unknown_quality_carrier_count = region.unknown_quality_carrier_count;
         for totals in std::mem::take(&mut region.groups) {
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
             if kind == QueryKind::Count {
@@ -204,6 +207,7 @@ impl DatasetTotals {
         self.evidence.counts.has_carrier = self.evidence.counts.carrier_count > 0;
         self.can_show_combination = combination.is_genotyped(variant_count);
         self.unknown_value_carrier_count = combination.count_unknown_value_carriers(operation, variant_count);
+        self.unknown_quality_carrier_count = combination.count_unknown_quality_carriers(operation, variant_count);
         self.evidence.reasons -= Reason::UnknownValues;
         self.evidence.add_reason_if(self.unknown_value_carrier_count > 0, Reason::UnknownValues);
         if operation == SetOperation::Intersection && variant_count != 1 {

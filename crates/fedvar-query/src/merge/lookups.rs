@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::{
     DatasetSums, Decision, Evidence, MAX_RELATED_VARIANT_COUNT, Reason, Reasons, RelatedVariant, VariantCounts,
+    has_call_quality,
 };
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::breakend::Breakend;
@@ -308,9 +309,8 @@ impl VariantBuilder {
             let totals = VariantTotals::new(&counts, 0, has_unknown_ploidy);
             groups.push(GroupAnswer { values, sample_count: counts.count_samples() as u64, totals });
         }
-        // The rule for quality applies only to nuclear small variants.
-        let is_judged = !plan.target.contigs[contig_index as usize].key.is_mitochondrial()
-            && TypeSet::SMALL.contains(TypeSet::for_coverage(&query.reference, &query.alternate));
+        let types = TypeSet::for_coverage(&query.reference, &query.alternate);
+        let is_judged = has_call_quality(&plan.target.contigs[contig_index as usize].key, types);
         let VariantCounts { low_quality_carrier_count, unknown_quality_carrier_count, .. } = self.totals.counts;
         let quality_counts = [low_quality_carrier_count, unknown_quality_carrier_count];
         // The highest number in one assembly counts no variant twice.

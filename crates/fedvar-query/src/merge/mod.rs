@@ -308,8 +308,17 @@ impl<'a> Merger<'a> {
 
     /// Returns the carriers whom only unknown values keep out of `people`, for regions or for `combine`.
     pub fn count_unknown_value_carriers(&self) -> u64 {
+        self.iter_counted_totals().map(|totals| totals.unknown_value_carrier_count).sum()
+    }
+
+    /// Returns the carriers who have a variant of unknown quality, for regions or for `combine`.
+    pub fn count_unknown_quality_carriers(&self) -> u64 {
+        self.iter_counted_totals().map(|totals| totals.unknown_quality_carrier_count).sum()
+    }
+
+    fn iter_counted_totals(&self) -> impl Iterator<Item = &DatasetTotals> {
         let indexes = self.list_complete_datasets().filter(|&index| self.plan.datasets[index].adds_counts);
-        indexes.map(|index| self.get_totals(index).unknown_value_carrier_count).sum()
+        indexes.map(|index| self.get_totals(index))
     }
 
     pub fn count_missing_tasks(&self, site_index: usize) -> usize {
