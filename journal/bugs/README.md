@@ -434,6 +434,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [targets-116-bracket-without-anchor](targets-116-bracket-without-anchor.md): A Beacon bracket with a deletion's exact bounds missed it
 - [targets-117-lifted-pseudoautosomal-variant](targets-117-lifted-pseudoautosomal-variant.md): A variant that lifts into a pseudoautosomal region of Y was "absent"
 - [targets-118-one-call-for-two-loci](targets-118-one-call-for-two-loci.md): One call of a lifted dataset counted for two loci
+- [targets-119-frameshift-named-start-lost](targets-119-frameshift-named-start-lost.md): A frameshift just after an intact start codon was `start_lost`
 - [watches-101-uncounted-hits](watches-101-uncounted-hits.md): watches-101: no event for a hit without a count, or for a possible hit
 - [watches-102-first-answer](watches-102-first-answer.md): watches-102: a site's first answer never gave an event
 - [watches-103-outdated-counts](watches-103-outdated-counts.md): watches-103: an outdated count hid a new carrier, or gave a false event

@@ -30,8 +30,10 @@ The filter classified two more kinds of variant rightly, but they were outside t
 
 A symbolic insertion just before an exon has its only base in the intron. That base is now read. Extending every interval instead changed the echoed `regions` of `p.Asp2`, which a rule case showed.
 
-A tester then found that `feature: cds` or `exon` cut that base off again, so `frameshift_variant` was "absent" beside an `<INS:ME:ALU>`. The default `padding` is now 1 for such conditions, as it is 2 for splice sites
-(`test_symbolic_insertion_before_an_exon_is_related_to_its_feature`). A stated `padding: 0` still leaves the base out: with `lof`, reading it would also count the acceptor's SNVs, which that user has excluded.
+A tester then found that `feature: cds` or `exon` cut that base off again, so `frameshift_variant` was "absent" beside an `<INS:ME:ALU>`. A default `padding` of 1 fixed that, but not a stated `padding: 0`, or a
+`region` that starts with the exon. Adding the base to the regions would have counted the acceptor's SNVs for `lof`, which that user has excluded. Making the next base a part of a symbolic insertion's span
+would have changed every region query and each stored summary. So the filter now tells the *target intervals* from the bases that it reads: the base before a region is read, and only a symbolic insertion counts there,
+as related. The default of 1 is gone (`test_symbolic_insertion_before_an_exon_is_related_to_its_feature`).
 
 A frameshift can keep residues before the first that changes, and only 10 were searched.
 
@@ -43,5 +45,20 @@ A frameshift can keep residues before the first that changes, and only 10 were s
 
 It is exact for each deletion, each exact duplication, and each insertion of up to 50 bases. The fuzz target no longer exempts either kind.
 
-**Open.** An insertion of over 50 bases that encodes the next 18 or more residues with other codons, and then shifts the frame, is missed under its protein name. Only the first option finds it.
-`frameshift_after_a_long_synonymous_insertion_is_found_by_its_name` is expected to panic.
+## Long insertions
+
+That left an insertion of over 50 bases that encodes the next 18 or more residues with other codons, and then shifts the frame or has a stop. No distance bounds it, and no dataset stores its longest allele.
+So the first option is now used too, without its second fault: the earlier coding bases are *remote*. They are read, and a record there is judged by its own effect, but they are outside the target intervals.
+Possible intervals and the search for composites apply only to the target intervals, which are those of the third option, and are what the echo shows. An imprecise call or a variable repeat in an early exon
+thus changes no answer.
+
+The same mistake was in two more places: `stop_retained_variant`, and a position such as `p.His90`, which an in-frame insertion with a stop can change from any distance.
+
+An insertion that encodes the whole rest of a mutated protein agrees with any target, such as `p.Ser313del`. Its own name is another, so such targets read no remote bases.
+
+Tests: `frameshift_after_a_long_synonymous_insertion_is_found_by_its_name`, the property `synonymous_insertion_is_searched_by_each_target_that_can_select_it`, and
+`test_long_insertion_that_repeats_the_next_residues_is_found_by_its_name`, on both strands and in the mitochondrion.
+
+### Cost
+
+Such a target has one task for each earlier coding exon and dataset, in place of one or two: at most as many as the gene's `lof`. Missense changes and in-frame indels are unchanged.

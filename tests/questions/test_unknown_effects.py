@@ -38,11 +38,40 @@ def test_variant_of_unknown_effect_is_related_to_a_protein_target(federation, st
 def test_symbolic_insertion_before_an_exon_is_related_to_its_feature(federation, strand, position):
     gene = Gene(strand, CODONS)
     register_genes(federation, [gene], gene.format_annotation())
-    request = {"gene": "GENE1", "filter": {"consequences": ["frameshift_variant"]}}
+    targets = [{"region": gene.format_region(*CODING_PARTS[1])}, {"gene": "GENE1"}]
+    targets += [{"gene": "GENE1", "feature": name} | each for name in ("exon", "cds") for each in ({}, {"padding": 0})]
+    filters = [LOSS, {"consequences": ["frameshift_variant"]}]
     for insertion_position, expected in [(position, "inconclusive"), (3000, "absent")]:
         register_records(federation, [gene.format_record(insertion_position, 0, "<INS>"), format_distant_snv(gene)])
-        verdicts = [get_verdict(federation, feature=feature, **request) for feature in ("gene", "exon", "cds")]
-        assert verdicts == [expected] * 3
+        assert {get_verdict(federation, filter=each, **target) for each in filters for target in targets} == {expected}
+    # The same base is a splice site, which `padding: 0` leaves out.
+    site = CODING_PARTS[1][0] - 1 if strand == "+" else position
+    for edit in [(site, 1, "C"), (site, 1, "C", "./.")]:
+        register_records(federation, [gene.format_record(*edit), format_distant_snv(gene)])
+        document = federation.run_query(gene="GENE1", feature="cds", padding=0, filter=LOSS)
+        assert document["result"]["verdict"] == "absent"
+        assert set(document["query"]["regions"]) == {gene.format_region(*part) for part in CODING_PARTS}
+    register_records(federation, [gene.format_record(site, 1, "C"), format_distant_snv(gene)])
+    assert get_verdict(federation, gene="GENE1", feature="cds", filter=LOSS) == "present"
+
+
+@pytest.mark.parametrize(("strand", "contig"), [("+", "chr1"), ("-", "chr1"), ("+", "chrM")])
+def test_long_insertion_that_repeats_the_next_residues_is_found_by_its_name(federation, strand, contig):
+    """It is in the first exon, and the first residue that differs is in the second."""
+    gene = Gene(strand, CODONS, contig)
+    register_genes(federation, [gene], gene.format_annotation())
+    codons = [gene.bases[gene.map_codon(number) - 1 :][:3] for number in range(22, 90)]
+    # The third base of the random codons is silent.
+    inserted = "".join(CODONS.get(number, codon[:2] + "AC"[codon[2] == "A"]) for number, codon in enumerate(codons, 22))
+    for end, changes in [("GGGG", ["His90fs"]), ("TAA", ["His90Ter", "His90"])]:
+        register_records(federation, [gene.format_record(gene.map_codon(22), 0, inserted + end)])
+        for change in changes:
+            assert federation.get_result(target=f"GENE1 p.{change}")["carrier_count"] == 1, change
+    # An imprecise call there says nothing about the later codon.
+    deletion = gene.format_record(gene.map_codon(10), 60, "<DEL>").replace("END=", "CIPOS=-9,9;CIEND=-9,9;END=")
+    register_records(federation, [deletion, format_distant_snv(gene)])
+    verdicts = [get_verdict(federation, target=f"GENE1 p.{change}") for change in ("His100fs", "His100", "Asp19fs")]
+    assert verdicts == ["absent", "absent", "inconclusive"]
 
 
 @each_strand

@@ -139,7 +139,12 @@ impl TranscriptModel {
                 terms = self.add_deletion_terms(terms, &span, is_coding);
             }
             all_terms |= terms;
-            if mildest.is_none_or(|(other_terms, _)| get_most_severe(terms) > get_most_severe(other_terms)) {
+            let is_milder = |(other_terms, is_other_coding): (ConsequenceSet, bool)| {
+                // `start_lost` ranks below a frameshift, but the start codon is intact if a placement after it leaves it.
+                let has_start = is_other_coding && !other_terms.contains(StartLost);
+                get_most_severe(terms) > get_most_severe(other_terms) && !(has_start && terms.contains(StartLost))
+            };
+            if mildest.is_none_or(is_milder) {
                 mildest = Some((terms, is_coding));
             }
         }

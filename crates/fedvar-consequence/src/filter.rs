@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use fedvar_genome::ambiguity::compute_certain_interval;
 use fedvar_genome::haplotype::VariantCondition;
 use fedvar_genome::interval::{Interval, MAX_POSITION, intersect_intervals, merge_intervals, overlaps_any};
 use fedvar_genome::normalize::ContigSequence;
@@ -49,6 +50,10 @@ pub struct ConsequenceFilter {
     required_intervals: Vec<Interval>,
     /// The filter lacks the transcripts after this position.
     last_position: u64,
+    /// See [`Self::restrict_to_regions`]. `None` if the searched intervals have no other base.
+    target_intervals: Option<Vec<Interval>>,
+    /// The sorted bases before `target_intervals` that are searched only for a symbolic insertion after them.
+    anchor_positions: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,11 +108,6 @@ impl Condition {
         self.terms.contains(Intergenic) && self.protein_change.is_none()
     }
 
-    /// Returns whether it asks for a coding change that a symbolic insertion at an intron's last base can be.
-    pub fn keeps_intronic_insertions(&self) -> bool {
-        self.needs_insertion_anchors() && (self.protein_change.is_some() || self.keeps_coding_changes())
-    }
-
     /// Returns whether a symbolic insertion just before an exon can meet it, and is outside the bases of its terms.
     fn needs_insertion_anchors(&self) -> bool {
         match &self.protein_change {
@@ -146,7 +146,8 @@ impl Condition {
 }
 
 impl PreparedTranscript {
-    /// Returns the bases that a file must cover, and those that every variant overlaps that meets `terms` and the target.
+    /// Returns the bases that a file must cover, and those that every variant overlaps that meets `terms` and the target,
+    /// unless it is in [`Self::list_remote_intervals`].
     fn list_intervals(&self, terms: ConsequenceSet) -> [Vec<Interval>; 2] {
         if let Some(target) = &self.target {
             return target.list_intervals(&self.model);
@@ -157,6 +158,15 @@ impl PreparedTranscript {
             None => searched.clone(),
         };
         [required, searched]
+    }
+
+    /// Returns the bases in which an insertion can be named by a later residue that `terms` or the target asks for.
+    fn list_remote_intervals(&self, terms: ConsequenceSet) -> Vec<Interval> {
+        match &self.target {
+            Some(target) => target.list_remote_intervals(&self.model),
+            None if terms.contains(StopRetained) => self.model.list_coding_intervals(),
+            None => Vec::new(),
+        }
     }
 
     fn meets_condition(&self, condition: &Condition, terms: ConsequenceSet, edit: Option<&ProteinEdit>) -> bool {
@@ -286,7 +296,43 @@ impl ConsequenceFilter {
             gene_intervals: merge_intervals(gene_intervals),
             required_intervals: merge_intervals(required_intervals),
             last_position: MAX_POSITION,
+            target_intervals: None,
+            anchor_positions: Vec::new(),
         }
+    }
+
+    /// Limits the filter to the sorted `regions`, and returns the intervals to search.
+    ///
+    /// Those are the *target intervals*, and further bases in which only some records count: remote coding bases for a
+    /// spelled insertion, and the base before a region for a symbolic insertion, whose span is only that base.
+    pub fn restrict_to_regions(&mut self, regions: &[Interval], sequence: &dyn ContigSequence) -> Vec<Interval> {
+        let local_intervals = self.list_local_intervals(sequence);
+        let target_intervals = intersect_intervals(regions, &local_intervals);
+        let mut intervals = intersect_intervals(regions, &self.list_remote_intervals(sequence));
+        let anchors = target_intervals.iter().filter_map(|interval| interval.start.checked_sub(1));
+        let anchors = anchors.map(|position| Interval::new(position, position));
+        let anchors = Vec::from_iter(anchors.filter(|&anchor| overlaps_any(&local_intervals, anchor)));
+        self.anchor_positions = anchors.iter().map(|anchor| anchor.start).collect();
+        self.required_intervals = intersect_intervals(regions, &self.required_intervals);
+        intervals.extend(target_intervals.iter().chain(&anchors));
+        self.target_intervals = Some(target_intervals);
+        merge_intervals(intervals)
+    }
+
+    /// Returns `None` before [`Self::restrict_to_regions`].
+    pub fn get_target_intervals(&self) -> Option<&[Interval]> {
+        self.target_intervals.as_deref()
+    }
+
+    /// Returns whether a variant of unknown sequence in `interval`, which is searched, can be one of the target.
+    pub fn overlaps_target(&self, interval: Interval) -> bool {
+        self.target_intervals.as_ref().is_none_or(|intervals| overlaps_any(intervals, interval))
+    }
+
+    /// Returns whether `variant` is searched only because it ends at one of `anchor_positions`.
+    fn precedes_target(&self, variant: &Variant, sequence: &dyn ContigSequence) -> bool {
+        self.anchor_positions.binary_search(&variant.end).is_ok()
+            && !self.overlaps_target(compute_certain_interval(variant, Some(sequence)))
     }
 
     /// Such a target stands for a few variants, so it follows their rules for witnesses and filtered calls.
@@ -308,6 +354,14 @@ impl ConsequenceFilter {
             get_span(entry).overlaps(reach) || entry.is_main && get_span(entry).start > reach.end
         };
         let known_interval = Interval::new(reach.start, last_position);
+        // A variant that reaches any later target interval overlaps the next one.
+        let target_intervals = self.target_intervals.as_ref().and_then(|intervals| {
+            let intervals = &intervals[intervals.partition_point(|other| other.end < interval.start)..];
+            let count = intervals.len().min(intervals.partition_point(|other| other.end < interval.end) + 1);
+            (!intervals.first().is_some_and(|first| first.contains(interval))).then(|| intervals[..count].to_vec())
+        });
+        let [first_anchor, end_anchor] = [interval.start, interval.end + 1]
+            .map(|bound| self.anchor_positions.partition_point(|&position| position < bound));
         Self {
             condition: self.condition.clone(),
             code: self.code,
@@ -316,6 +370,8 @@ impl ConsequenceFilter {
             gene_intervals: intersect_intervals(&[known_interval], &self.gene_intervals),
             required_intervals: intersect_intervals(&[interval], &self.required_intervals),
             last_position,
+            target_intervals,
+            anchor_positions: self.anchor_positions[first_anchor..end_anchor].to_vec(),
         }
     }
 
@@ -330,6 +386,16 @@ impl ConsequenceFilter {
 
     /// Returns the sorted bases that every variant overlaps whose match is not [`Match::No`].
     pub fn list_searched_intervals(&self, sequence: &dyn ContigSequence) -> Vec<Interval> {
+        merge_intervals([self.list_local_intervals(sequence), self.list_remote_intervals(sequence)].concat())
+    }
+
+    fn list_remote_intervals(&self, sequence: &dyn ContigSequence) -> Vec<Interval> {
+        let transcripts = self.transcripts.iter().map(|entry| self.get_prepared(entry, sequence));
+        merge_intervals(transcripts.flat_map(|prepared| prepared.list_remote_intervals(self.condition.terms)).collect())
+    }
+
+    /// Returns the searched bases other than those that only [`Self::list_remote_intervals`] has.
+    fn list_local_intervals(&self, sequence: &dyn ContigSequence) -> Vec<Interval> {
         let needs_anchors = self.condition.needs_insertion_anchors();
         let intervals = self.transcripts.iter().flat_map(|entry| {
             let [_, mut searched] = self.get_prepared(entry, sequence).list_intervals(self.condition.terms);
@@ -387,6 +453,9 @@ impl ConsequenceFilter {
 
     /// Returns whether `variant` meets the condition on a main transcript. `sequence` is the filter's contig.
     pub fn matches(&self, variant: &Variant, attributes: VariantAttributes, sequence: &dyn ContigSequence) -> bool {
+        if self.precedes_target(variant, sequence) {
+            return false;
+        }
         let mut is_intergenic =
             self.condition.keeps_intergenic() && !overlaps_any(&self.gene_intervals, variant.span());
         for entry in self.list_nearby(variant).filter(|entry| entry.is_main) {
@@ -403,6 +472,11 @@ impl ConsequenceFilter {
     pub fn classify(&self, variant: &Variant, attributes: VariantAttributes, sequence: &dyn ContigSequence) -> Match {
         if self.matches(variant, attributes, sequence) {
             return Match::Certain;
+        }
+        if self.precedes_target(variant, sequence)
+            && VariantClass::from_variant(variant, attributes) != VariantClass::SymbolicInsertion
+        {
+            return Match::No;
         }
         let may_match = |entry: &FilterTranscript| {
             let prepared = self.get_prepared(entry, sequence);

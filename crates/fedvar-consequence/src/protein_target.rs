@@ -95,7 +95,8 @@ impl ProteinTarget {
         }
     }
 
-    /// Returns the bases that a file must cover, and those that every selected variant overlaps.
+    /// Returns the bases that a file must cover, and those that every selected variant overlaps that is outside
+    /// [`Self::list_remote_intervals`].
     pub fn list_intervals(&self, model: &TranscriptModel) -> [Vec<Interval>; 2] {
         let [required, mut searched] = self.map_codons(model);
         let CodingRegion { indexes, translation, .. } = model.coding.as_ref().expect("a target fits a protein");
@@ -106,6 +107,17 @@ impl ProteinTarget {
             searched.start = searched.start.min(model.map_indexes(first_index..first_index + 1).start);
         }
         [required, searched].map(|span| model.convert_to_intervals(model.list_exon_parts(span)))
+    }
+
+    /// Returns the earlier coding bases, if an insertion there can be selected: one that encodes the residues up to the
+    /// target with other codons, and then has a stop or shifts the frame.
+    pub fn list_remote_intervals(&self, model: &TranscriptModel) -> Vec<Interval> {
+        let CodingRegion { span, translation, .. } = model.coding.as_ref().expect("a target fits a protein");
+        if !matches!(self, Self::Residues(_)) && !self.can_be_frameshift(&translation.protein) {
+            return Vec::new();
+        }
+        let [codons, _] = self.map_codons(model);
+        model.convert_to_intervals(model.list_exon_parts(span.start..codons.start))
     }
 
     fn can_be_frameshift(&self, protein: &[u8]) -> bool {

@@ -11,7 +11,7 @@ use fedvar_genome::misreading::Misreading;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::ContigCoverage;
@@ -382,9 +382,18 @@ impl EvaluationOptions {
         })
     }
 
+    /// See [`ConsequenceFilter::overlaps_target`].
+    pub(crate) fn overlaps_target(&self, interval: Interval) -> bool {
+        self.consequences.as_ref().is_none_or(|filter| filter.overlaps_target(interval))
+    }
+
     /// Returns whether a region can keep the variant of `possible`.
     pub(crate) fn keeps_possible(&self, possible: &PossibleInterval) -> bool {
+        // A symbolic insertion is after its only base.
+        let reach =
+            possible.interval.extend_right(possible.types.contains(VariantClass::SymbolicInsertion.into()).into());
         possible.interval.end >= self.min_end
+            && self.overlaps_target(reach)
             && self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))
             && (self.excluded_variants.is_empty()
                 || self.excluded_variants.binary_search(&possible.to_excluded_variant()).is_err())

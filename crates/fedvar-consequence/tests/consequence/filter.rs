@@ -14,6 +14,7 @@ use fedvar_genome::variant_type::TypeSet;
 
 use crate::gene::{CODING_BASES, Gene};
 use crate::random_genome::RandomGenome;
+use crate::run_seeds;
 
 /// `text` is a protein target or a term.
 pub fn parse_condition(text: &str) -> Condition {
@@ -94,7 +95,11 @@ fn ambiguous_or_incomplete_target_is_refused() {
 /// A variant that a query of its own term or protein change would not read, or not keep, would be a wrong "absent".
 #[test]
 fn each_variant_is_found_by_its_own_terms_and_protein_change() {
-    let mut genome = RandomGenome::new(3, 20);
+    run_seeds(3, check_own_terms_and_protein_changes);
+}
+
+fn check_own_terms_and_protein_changes(seed: u64) {
+    let mut genome = RandomGenome::new(seed, 20);
     for (variant, gene_index) in genome.draw_variants(20_000) {
         let model = &genome.models[gene_index];
         let effect = model.predict_effect(&variant, Default::default(), &genome.sequence);

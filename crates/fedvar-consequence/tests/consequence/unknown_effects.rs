@@ -4,6 +4,7 @@ use fedvar_consequence::Match::{Certain, No, Possible};
 use fedvar_consequence::{Consequence, GeneticCode, Match, TranscriptModel, TranslationError};
 use fedvar_genome::ambiguity::compute_certain_interval;
 use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::strand::reverse_complement;
 use fedvar_genome::target::parse_variant;
 use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::Variant;
@@ -15,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::filter::{create_filter, parse_condition};
 use crate::gene::{CODING_BASES, Gene};
 use crate::random_genome::RandomGenome;
+use crate::run_seeds;
 
 /// Each case has a protein target or a term, and changes that are separated by spaces.
 fn check_matches(create_gene: impl Fn(bool) -> Gene, code: GeneticCode, cases: &[(&str, &str, Match)]) {
@@ -107,6 +109,15 @@ fn other_mitochondrial_start_codon_is_retained() {
     check_matches(create_gene, GeneticCode::VertebrateMitochondrial, &cases);
 }
 
+/// The base before the start codon is a C, so `c.4_11del` is also `c.-1_7del`.
+#[test]
+fn frameshift_that_can_be_placed_across_the_start_codon_keeps_it() {
+    let create_gene = |is_reverse| Gene::new("ATGGATACATGGTACCTGGCTGAATAA", is_reverse);
+    let cases =
+        [("lof", "c.4_11del", Certain), ("p.Asp2fs", "c.4_11del", Certain), ("start_lost", "c.4_11del", Possible)];
+    check_matches(create_gene, GeneticCode::Standard, &cases);
+}
+
 #[test]
 fn first_codon_of_an_incomplete_transcript_is_no_start_codon() {
     let (sequence, span) = (b"TACGATAAATAA".to_vec(), Interval::new(1, 12));
@@ -176,7 +187,11 @@ fn assert_found(model: &TranscriptModel, text: &str, variant: &Variant, sequence
 /// Annotators name a deletion by what it removes from the spliced transcript.
 #[test]
 fn deletion_is_found_by_the_name_of_its_coding_bases() {
-    let (genome, mut random, mut checked_count) = (RandomGenome::new(7, 10), ChaCha8Rng::seed_from_u64(7), 0);
+    run_seeds(7, check_deletion_names);
+}
+
+fn check_deletion_names(seed: u64) {
+    let (genome, mut random, mut checked_count) = (RandomGenome::new(seed, 10), ChaCha8Rng::seed_from_u64(seed), 0);
     for _ in 0..3000 {
         let model = genome.models.choose(&mut random).unwrap();
         let transcript = model.get_transcript();
@@ -218,7 +233,11 @@ fn deletion_is_found_by_the_name_of_its_coding_bases() {
 
 #[test]
 fn mnv_is_found_by_its_own_name_and_by_that_of_each_codon() {
-    let (genome, mut random, mut checked_count) = (RandomGenome::new(8, 10), ChaCha8Rng::seed_from_u64(8), 0);
+    run_seeds(8, check_mnv_names);
+}
+
+fn check_mnv_names(seed: u64) {
+    let (genome, mut random, mut checked_count) = (RandomGenome::new(seed, 10), ChaCha8Rng::seed_from_u64(seed), 0);
     let sequence = &genome.sequence;
     for _ in 0..4000 {
         let model = genome.models.choose(&mut random).unwrap();
@@ -293,10 +312,63 @@ fn frameshift_after_a_short_synonymous_insertion_is_found_by_its_name() {
     assert_found(&gene.translate(GeneticCode::Standard).unwrap(), "p.Ala19fs", &variant, &gene.sequence);
 }
 
-/// An open bug: only reading all earlier coding bases would find an insertion of any length.
 #[test]
-#[should_panic(expected = "p.Ala33fs Variant")]
 fn frameshift_after_a_long_synonymous_insertion_is_found_by_its_name() {
     let (gene, variant) = create_synonymous_insertion(30);
     assert_found(&gene.translate(GeneticCode::Standard).unwrap(), "p.Ala33fs", &variant, &gene.sequence);
+}
+
+/// The insertion encodes the next residues with random codons, and then has random bases or a stop codon.
+#[test]
+fn synonymous_insertion_is_searched_by_each_target_that_can_select_it() {
+    run_seeds(9, check_synonymous_insertions);
+}
+
+fn check_synonymous_insertions(seed: u64) {
+    let (genome, mut random, mut selected_count) = (RandomGenome::new(seed, 6), ChaCha8Rng::seed_from_u64(seed), 0);
+    let (sequence, bases) = (&genome.sequence, ["A", "C", "G", "T"]);
+    let codons = Vec::from_iter((0..64).map(|bits| [4, 2, 0].map(|shift| bases[bits >> shift & 3]).concat()));
+    let translate_codon = |codon: &str| {
+        let span = Interval::new(1, 6);
+        let transcript = Transcript { exons: vec![span], coding_span: Some(span), ..Transcript::default() };
+        let model = TranscriptModel::new(transcript, &format!("ATG{codon}").into_bytes(), GeneticCode::Standard);
+        model.unwrap().get_protein().unwrap()[1]
+    };
+    let residues = Vec::from_iter(codons.iter().map(|codon| translate_codon(codon)));
+    for _ in 0..1000 {
+        let model = genome.models.choose(&mut random).unwrap();
+        let (transcript, protein) = (model.get_transcript(), model.get_protein().unwrap());
+        let part = *model.list_coding_intervals().choose(&mut random).unwrap();
+        let position = random.random_range(part.start..=part.end);
+        let offset = transcript.find_index(position).unwrap() - transcript.find_coding_indexes().unwrap().start;
+        if offset % 3 != 0 || offset == 0 {
+            continue;
+        }
+        let mut inserted = String::new();
+        for &residue in protein[offset as usize / 3..].iter().take(random.random_range(1..80)) {
+            let synonyms = codons.iter().zip(&residues).filter(|(_, other)| **other == residue);
+            inserted += Vec::from_iter(synonyms).choose(&mut random).unwrap().0;
+        }
+        inserted += *["A", "CT", "GGA", "TAA", "CATTAG"].choose(&mut random).unwrap();
+        let variant = match transcript.is_reverse {
+            true => create_variant(sequence, position + 1, 0, &reverse_complement(&inserted)),
+            false => create_variant(sequence, position, 0, &inserted),
+        };
+        let effect = model.predict_effect(&variant, Default::default(), sequence);
+        let own_texts = effect.terms.iter().map(|term| term.get_name().to_owned());
+        for text in own_texts.chain(effect.format_protein_change().map(String::from)) {
+            assert_found(model, &text, &variant, sequence);
+        }
+        let last_index = (offset as usize + inserted.len()) / 3;
+        for index in last_index.saturating_sub(2).max(1)..(last_index + 2).min(protein.len() - 1) {
+            for operation in ["", "fs", "*", "=", "del", "dup"] {
+                let text = format!("p.{}{}{operation}", char::from(protein[index]), index + 1);
+                if create_filter(parse_condition(&text), model).matches(&variant, Default::default(), sequence) {
+                    assert_found(model, &text, &variant, sequence);
+                    selected_count += 1;
+                }
+            }
+        }
+    }
+    assert!(selected_count > 100, "{selected_count}");
 }

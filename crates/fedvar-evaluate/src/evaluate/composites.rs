@@ -134,6 +134,7 @@ impl Evaluator<'_> {
         let tiles = tile_indexes.iter().map(|index| Interval::new(index * TILE_LENGTH, (index + 1) * TILE_LENGTH - 1));
         let mut parts =
             Vec::from_iter(tiles.filter_map(|tile| tile.intersect(region)).chain(list_region_edges(region)));
+        parts.retain(|&part| self.options.overlaps_target(part));
         parts.sort_unstable();
         parts.dedup();
         let create_lookup = |part: Interval| {

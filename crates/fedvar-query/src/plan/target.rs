@@ -242,18 +242,17 @@ impl TargetResolver<'_> {
             _ => self.resolve_regions("regions", echo.regions.as_deref().unwrap_or_default()).await?,
         };
         self.check_filter_reference(echo, &target)?;
-        let format_loci = |target: &Target| {
-            target
-                .loci
-                .iter()
-                .map(|locus| format_locus(&target.contigs[locus.contig_index as usize], locus))
-                .collect_vec()
-        };
-        let mut texts = format_loci(&target);
+        let locus_texts =
+            target.loci.iter().map(|locus| format_locus(&target.contigs[locus.contig_index as usize], locus));
+        let mut texts = locus_texts.collect_vec();
         if let Some(query) = query {
             target = Box::pin(self.apply_condition(query, echo, target)).await?;
-            if echo.gene.is_some() {
-                texts = format_loci(&target);
+            if echo.gene.is_some() && !target.consequences.filters.is_empty() {
+                texts.clear();
+                for (contig, filter) in target.contigs.iter().zip(&target.consequences.filters) {
+                    let intervals = filter.get_target_intervals().unwrap_or_default();
+                    texts.extend(intervals.iter().map(|&interval| format_region(&contig.name, interval)));
+                }
             }
         }
         match &mut echo.region {
@@ -476,7 +475,13 @@ fn format_locus(contig: &TargetContig, locus: &Locus) -> String {
             Some(end) => format!("{} END={end}", format_variant(name, variant)),
             None => format_variant(name, variant),
         },
-        None if locus.interval == Interval::WHOLE_CONTIG => name.to_string(),
-        None => format!("{name}:{}-{}", locus.interval.start, locus.interval.end),
+        None => format_region(name, locus.interval),
+    }
+}
+
+fn format_region(contig_name: &str, interval: Interval) -> String {
+    match interval {
+        Interval::WHOLE_CONTIG => contig_name.to_owned(),
+        Interval { start, end } => format!("{contig_name}:{start}-{end}"),
     }
 }

@@ -61,9 +61,8 @@ impl TargetResolver<'_> {
         let has_splice_sites = condition
             .as_ref()
             .is_some_and(|condition| condition.protein_change.is_none() && !condition.terms.is_disjoint(SPLICE_SITE));
-        if echo.feature.is_some_and(|feature| feature != GeneFeature::Gene) {
-            let anchor_length = condition.as_ref().is_some_and(Condition::keeps_intronic_insertions).then_some(1);
-            echo.padding = echo.padding.or(has_splice_sites.then_some(SPLICE_SITE_LENGTH as u32)).or(anchor_length);
+        if has_splice_sites && echo.feature.is_some_and(|feature| feature != GeneFeature::Gene) {
+            echo.padding.get_or_insert(SPLICE_SITE_LENGTH as u32);
         }
         if let Some(gene) = &mut echo.gene {
             *gene = PastedTarget::new(gene).into_text_for(self.get_build_name())?;
@@ -198,9 +197,9 @@ impl TargetResolver<'_> {
                 let genes = regions.iter().flat_map(|&region| query.annotation.list_genes_in(&contig.key, region));
                 parts.gene_intervals.extend(genes.flat_map(|gene| gene.get_intervals(Feature::Gene)));
             }
-            let filter = ConsequenceFilter::new(condition.clone(), GeneticCode::for_contig(&contig.key), parts);
-            let intervals = intersect_intervals(&regions, &filter.list_searched_intervals(sequence));
-            has_required_base |= !intersect_intervals(&intervals, filter.get_required_intervals()).is_empty();
+            let mut filter = ConsequenceFilter::new(condition.clone(), GeneticCode::for_contig(&contig.key), parts);
+            let intervals = filter.restrict_to_regions(&regions, sequence);
+            has_required_base |= !filter.get_required_intervals().is_empty();
             if !intervals.is_empty() {
                 self.push_regions(&mut narrowed, contig.clone(), intervals)?;
                 narrowed.consequences.filters.push(filter);
