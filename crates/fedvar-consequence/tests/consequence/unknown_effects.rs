@@ -360,9 +360,10 @@ fn check_synonymous_insertions(seed: u64) {
             assert_found(model, &text, &variant, sequence);
         }
         let last_index = (offset as usize + inserted.len()) / 3;
-        for index in last_index.saturating_sub(2).max(1)..(last_index + 2).min(protein.len() - 1) {
+        let numbered_residues = protein[..protein.len() - 1].iter().enumerate();
+        for (index, &residue) in numbered_residues.skip(last_index.saturating_sub(2).max(1)).take(4) {
             for operation in ["", "fs", "*", "=", "del", "dup"] {
-                let text = format!("p.{}{}{operation}", char::from(protein[index]), index + 1);
+                let text = format!("p.{}{}{operation}", char::from(residue), index + 1);
                 if create_filter(parse_condition(&text), model).matches(&variant, Default::default(), sequence) {
                     assert_found(model, &text, &variant, sequence);
                     selected_count += 1;
