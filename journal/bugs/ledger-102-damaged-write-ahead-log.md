@@ -9,8 +9,14 @@
 **Fix.** Each restarted holder reports its [damage](../write-ahead-log-damage.md). If a whole write quorum has some, the survey commits the loss before it answers:
 unknown IDs up to that time give 410, and audit pages name the gap. A clean stop also commits the log first, for up to 0.5 s.
 
-**What remains.** The idempotency key of a lost query counts as new, as after a recovery. After a power loss, a flipped bit that lengthens the last frame, a zeroed last sector or a truncation can pass for a torn write.
+The first fix left a hole: after a power loss, a flipped bit that lengthens the last frame, a zeroed last sector, a truncation or a removed file could pass for a torn write, and the query gave 404.
+That was called unfixable without a second sync for each query. It is not: each write now [replaces durable filler](../write-ahead-log-damage.md#filler), which a torn write leaves and damage does not.
 
-**Cost.** One unsynced write of about 100 bytes for each sync of the log, one more sync for each new file (every 4 s), and one small file for each process. The gap is also recorded if the damage hit nothing that was still uncommitted.
+A disk that was copied while its coordinator ran looks intact, so damage at the other holder also gave 404. If any holder is damaged when the others have restarted, unknown IDs up to that time now give 410.
 
-**Tests.** `wal_damage.rs`, the unit tests of `former_files.rs`, and the simulation's fault "damaged write-ahead logs".
+**What remains.** The idempotency key of a lost query counts as new, as after a recovery. Beside a copy of a running coordinator, the audit log has no gap for the lost record:
+those disks equal the ones after one lost disk and a crash, where nothing is missing.
+
+**Cost.** The log writes each byte twice, and at least 32 KiB for each file. A new file (every 4 s) takes two more syncs, and so does a removal. The gap is also recorded if the damage hit nothing that was still uncommitted.
+
+**Tests.** `wal_damage.rs`, the unit tests of `entry.rs`, and the simulation's fault "damaged write-ahead logs".

@@ -143,7 +143,7 @@ impl Ledger {
                 LedgerError::QueryRemoved("the cluster was recovered without it".into())
             }
             false if Some(id.get_ledger_time_ms()) <= self.read_manifest().header.wal_loss_time_ms => {
-                LedgerError::QueryRemoved("every copy of the write-ahead log of its time was damaged or lost".into())
+                LedgerError::QueryRemoved("the write-ahead log of its time was damaged or lost".into())
             }
             false => LedgerError::QueryNotFound,
         }

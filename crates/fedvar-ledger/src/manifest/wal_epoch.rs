@@ -42,6 +42,9 @@ pub struct WalEpoch {
     /// [`WalCommand::RecordLoss`] is applied.
     #[serde(default)]
     pub has_loss: bool,
+    /// [`WalCommand::RecordPossibleLoss`] is applied.
+    #[serde(default)]
+    pub has_possible_loss: bool,
 }
 
 impl WalEpoch {
@@ -79,6 +82,10 @@ pub enum WalCommand {
     },
     /// A write quorum may have lost acknowledged records. It has their gap in the audit log, with an ID that is new.
     RecordLoss(Summary),
+    /// One holder has lost records, and the disk of another may be a copy that was taken while it ran.
+    ///
+    /// That is rarely so, and the audit log therefore gets no gap. An unknown ID still gives 410 instead of 404.
+    RecordPossibleLoss,
 }
 
 impl Header {
@@ -94,6 +101,8 @@ impl Header {
             return Verdict::Rejected;
         }
         let epoch = Arc::make_mut(&mut self.wal_epoch);
+        // The time in an ID is ahead of the ledger clock by at most one update.
+        let loss_time_ms = Some(clock.time_ms + MAINTENANCE_INTERVAL.as_millis() as u64);
         match (command, epoch.state) {
             (WalCommand::Open { id, holders, has_progress_files }, WalState::Closed) => {
                 let [voters] = &list_voter_sets(membership)[..] else { return Verdict::Rejected };
@@ -125,9 +134,12 @@ impl Header {
             }
             (WalCommand::RecordLoss(gap), WalState::Open | WalState::Fenced) if !epoch.has_loss => {
                 epoch.has_loss = true;
-                // The time in an ID is ahead of the ledger clock by at most one update.
-                self.wal_loss_time_ms = Some(clock.time_ms + MAINTENANCE_INTERVAL.as_millis() as u64);
+                self.wal_loss_time_ms = loss_time_ms;
                 self.audit_gaps.push(gap.clone());
+            }
+            (WalCommand::RecordPossibleLoss, WalState::Open | WalState::Fenced) if !epoch.has_possible_loss => {
+                epoch.has_possible_loss = true;
+                self.wal_loss_time_ms = loss_time_ms;
             }
             _ => return Verdict::Rejected,
         }

@@ -39,6 +39,8 @@ pub enum FrameKind {
     WalBatch = 9,
     /// In a progress file of the write-ahead log only.
     WalProgress = 10,
+    /// In a file of the write-ahead log only.
+    WalEntrySize = 11,
 }
 
 pub struct Frame {

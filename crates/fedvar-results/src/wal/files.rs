@@ -1,6 +1,6 @@
 //! The files of the write-ahead log, named `wal-EPOCH-RANDOM`. Only a later process reads them.
 //!
-//! A file is a sequence of frames as in a segment, with the epoch's ID in place of the segment's, and a batch in each.
+//! A file has [entries](super::entry) of frames as in a segment, with the epoch's ID in place of the segment's.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,23 +9,25 @@ use std::time::Duration;
 
 use fedvar_ledger::manifest::{BitSet, WalEpochId, WalState};
 use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult};
-use fedvar_protocol::codec;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::entry::{BLOCK_SIZE, create_filler, encode_entry};
 use super::former_files::FormerFile;
-use super::progress::{self, FileProgress, Progress};
+use super::progress::{self, ProgressFile};
 use super::record::Batch;
 use crate::directory::{Directory, File};
-use crate::segment::frame::{FrameKind, encode_frame};
 use crate::store::Store;
 
 const NAME_PREFIX: &str = "wal-";
 /// A file is removed as a whole, so it takes batches only until it has this age or size.
 const MAX_FILE_AGE: Duration = Duration::from_secs(4);
-const MAX_FILE_SIZE: u32 = 64 << 20;
+const MAX_FILE_SIZE: usize = 64 << 20;
+/// The filler that a file gets ahead of its entries is as large as those, within these bounds.
+const MIN_FILLER_SIZE: usize = 32 << 10;
+const MAX_FILLER_SIZE: usize = 1 << 20;
 const MAX_GROUP_SIZE: usize = 64;
 /// Bounds the memory while the disk hangs.
 const MAX_QUEUED_SIZE: usize = 256 << 20;
@@ -39,7 +41,6 @@ struct WrittenContent {
     is_open: bool,
     last_sequence_numbers: BTreeMap<ExecutorId, u64>,
     sites: BitSet,
-    synced: FileProgress,
 }
 
 enum Content {
@@ -50,7 +51,8 @@ enum Content {
 
 pub(crate) struct WalFiles {
     contents: Mutex<BTreeMap<String, (WalEpochId, Content)>>,
-    former_progress_sizes: Mutex<BTreeMap<ExecutorId, u64>>,
+    progress_file: Arc<ProgressFile>,
+    former_progress_files: Mutex<BTreeMap<ExecutorId, Arc<FormerFile>>>,
     /// Cancelled after the first attempt to create the progress file.
     has_started: CancellationToken,
     /// One for each byte of the batches that are not synced yet.
@@ -76,11 +78,13 @@ impl WalFiles {
         let describe_file = |(name, size): (&String, &u64)| {
             Some((name.clone(), (parse_epoch_id(name)?, Content::Former(FormerFile::new(*size).into()))))
         };
-        let progress_sizes = sizes.iter().filter_map(|(name, size)| Some((progress::parse_name(name)?, *size)));
+        let describe_progress_file =
+            |(name, size): (&String, &u64)| Some((progress::parse_name(name)?, FormerFile::new(*size).into()));
         let (sender, receiver) = mpsc::unbounded_channel();
         Ok(Self {
             contents: Mutex::new(sizes.iter().filter_map(describe_file).collect()),
-            former_progress_sizes: Mutex::new(progress_sizes.collect()),
+            progress_file: Default::default(),
+            former_progress_files: Mutex::new(sizes.iter().filter_map(describe_progress_file).collect()),
             has_started: Default::default(),
             queue_permits: Semaphore::new(MAX_QUEUED_SIZE).into(),
             sender,
@@ -103,8 +107,8 @@ impl WalFiles {
         receiver.await.map_err(|_| LedgerError::Unavailable("the result store has stopped".into()))?
     }
 
-    pub(super) fn find_former_progress_size(&self, incarnation: ExecutorId) -> Option<u64> {
-        self.former_progress_sizes.lock().get(&incarnation).copied()
+    pub(super) fn find_former_progress_file(&self, incarnation: ExecutorId) -> Option<Arc<FormerFile>> {
+        self.former_progress_files.lock().get(&incarnation).cloned()
     }
 
     pub(super) fn list_former_files(&self, epoch_id: WalEpochId) -> Vec<(String, Arc<FormerFile>)> {
@@ -113,19 +117,6 @@ impl WalFiles {
             _ => None,
         };
         self.contents.lock().iter().filter_map(find_former).collect()
-    }
-
-    /// Returns the progress once `file` is synced.
-    fn describe_progress(&self, file: &OpenFile, batches: &[Arc<Batch>]) -> Progress {
-        let describe_file = |(name, (_, content)): (&String, &(WalEpochId, Content))| match content {
-            Content::Written(written) => Some((name.clone(), written.synced.clone())),
-            Content::Former(_) => None,
-        };
-        let mut progress = Progress::from_iter(self.contents.lock().iter().filter_map(describe_file));
-        let synced = progress.entry(file.name.clone()).or_default();
-        synced.length = file.length;
-        raise_sequence_numbers(&mut synced.last_sequence_numbers, batches);
-        progress
     }
 
     /// Returns whether a file may have a record of one of `sites`.
@@ -150,7 +141,10 @@ struct OpenFile {
     epoch_id: WalEpochId,
     /// `None` until the name is durable.
     handle: Option<Box<dyn File>>,
-    length: u32,
+    /// The end of the entries.
+    length: usize,
+    /// The end of the durable filler.
+    capacity: usize,
     end_time: Instant,
 }
 
@@ -160,13 +154,11 @@ pub(super) async fn run_writes(store: Arc<Store>) {
     let (mut receiver, mut writes, mut current) = (files.receiver.lock().await, Vec::<Write>::new(), None::<OpenFile>);
     let close_file =
         |file: Option<OpenFile>| file.inspect(|file| files.change_content(file, |written| written.is_open = false));
-    let (incarnation, mut progress_file) = (store.ledger.get_executor_id(), None);
+    if let Err(error) = store.unlist_wal_files(Vec::new()).await {
+        tracing::warn!(%error, "cannot create the progress file of the write-ahead log");
+    }
+    files.has_started.cancel();
     loop {
-        if progress_file.is_none() {
-            let create_file = move |directory: &dyn Directory| progress::create_file(directory, incarnation);
-            progress_file = store.local.run_write(create_file).await.ok().map(Arc::from);
-            files.has_started.cancel();
-        }
         let receive = receiver.recv_many(&mut writes, MAX_GROUP_SIZE);
         match &current {
             Some(file) => drop(timeout_at(file.end_time, receive).await),
@@ -182,9 +174,10 @@ pub(super) async fn run_writes(store: Arc<Store>) {
                 epoch_id,
                 handle: None,
                 length: 0,
+                capacity: 0,
                 end_time: Instant::now() + MAX_FILE_AGE,
             });
-            let result = store.append_to_file(file, &batches, progress_file.clone()).await;
+            let result = store.append_to_file(file, &batches).await;
             close_file(current.take_if(|_| result.is_err()));
             replies.into_iter().for_each(|(reply, _)| drop(reply.send(result.clone())));
         }
@@ -192,16 +185,14 @@ pub(super) async fn run_writes(store: Arc<Store>) {
 }
 
 impl Store {
-    async fn append_to_file(
-        &self,
-        file: &mut OpenFile,
-        batches: &[Arc<Batch>],
-        progress_file: Option<Arc<dyn File>>,
-    ) -> LedgerResult<()> {
-        let (offset, mut frames) = (file.length, Vec::new());
-        for batch in batches {
-            file.length +=
-                encode_frame(file.epoch_id, file.length, FrameKind::WalBatch, &codec::encode(batch), &mut frames).size;
+    async fn append_to_file(&self, file: &mut OpenFile, batches: &[Arc<Batch>]) -> LedgerResult<()> {
+        let (offset, entry) = (file.length, encode_entry(file.epoch_id, file.length, batches));
+        file.length += entry.len();
+        // An entry needs filler after it too, because the end of the file does not show where the entries end.
+        let has_room = file.length + BLOCK_SIZE <= file.capacity;
+        let (filler_offset, filler_size) = (file.capacity, file.length.clamp(MIN_FILLER_SIZE, MAX_FILLER_SIZE));
+        if file.length + filler_size / 2 > file.capacity {
+            file.capacity = file.length + filler_size;
         }
         self.wal.files.change_content(file, |written| {
             written.is_open = true;
@@ -209,32 +200,41 @@ impl Store {
             let records = batches.iter().flat_map(|batch| &batch.records);
             records.for_each(|record| written.sites.insert_all(&record.header.sites));
         });
-        let mut progress = self.wal.files.describe_progress(file, batches);
-        let progress_frame = progress::encode_progress(self.ledger.get_executor_id(), &progress);
-        let (name, handle) = (file.name.clone(), file.handle.take());
+        let (name, handle, capacity) = (file.name.clone(), file.handle.take(), file.capacity);
+        let (progress_file, incarnation) = (self.wal.files.progress_file.clone(), self.ledger.get_executor_id());
         let append = move |directory: &dyn Directory| {
             let is_new = handle.is_none();
             let handle = handle.map_or_else(|| directory.create_file(&name), Ok)?;
-            handle.write_range(offset.into(), &frames)?;
+            handle.write_range(filler_offset as u64, &create_filler(capacity - filler_offset))?;
+            // A new file counts only once it is listed.
+            if !has_room && !is_new {
+                handle.sync_content()?;
+            }
+            handle.write_range(offset as u64, &entry)?;
             handle.sync_content()?;
             if is_new {
                 directory.sync_names()?;
-            }
-            if let Some(file) = progress_file {
-                let _ = file
-                    .write_range(0, &progress_frame)
-                    .and_then(|()| if is_new { file.sync_content() } else { Ok(()) });
+                progress_file.change_file_names(directory, incarnation, |names| names.extend([name]))?;
             }
             Ok(handle)
         };
         file.handle = Some(self.local.run_write(append).await?);
-        self.wal.files.change_content(file, |written| written.synced = progress.remove(&file.name).unwrap_or_default());
         Ok(())
+    }
+
+    /// Replaces the progress file by one without `names`.
+    async fn unlist_wal_files(&self, names: Vec<String>) -> io::Result<()> {
+        let (progress_file, incarnation) = (self.wal.files.progress_file.clone(), self.ledger.get_executor_id());
+        let unlist = move |directory: &dyn Directory| {
+            progress_file
+                .change_file_names(directory, incarnation, |listed| listed.retain(|name| !names.contains(name)))
+        };
+        self.local.run_write(unlist).await
     }
 
     /// Removes the files whose records are all committed. One that cannot be removed does not keep the others.
     pub(super) async fn remove_obsolete_wal_files(&self) -> LedgerResult<()> {
-        let (mut names, mut result) = (Vec::new(), Ok(()));
+        let (mut names, mut surveyed_names, mut result) = (Vec::new(), Vec::new(), Ok(()));
         // No later epoch can have a former process once this one is registered.
         let incarnation = self.ledger.read_manifest().header.holders.get(self.ledger.get_rpc_address()).copied();
         {
@@ -250,11 +250,19 @@ impl Store {
                     Content::Former(_) => is_closed,
                 };
                 names.extend(is_obsolete.then(|| name.clone()));
+                surveyed_names.extend((is_obsolete && !is_closed).then(|| name.clone()));
             }
-            let mut former_ids = Vec::from_iter(self.wal.files.former_progress_sizes.lock().keys().copied());
+            let mut former_ids = Vec::from_iter(self.wal.files.former_progress_files.lock().keys().copied());
             let is_holder = |id| epoch.state != WalState::Closed && epoch.holders.iter().any(|(_, other)| *other == id);
             former_ids.retain(|id| incarnation == Some(self.ledger.get_executor_id()) && !is_holder(*id));
             names.extend(former_ids.into_iter().map(progress::format_name));
+        }
+        // No survey looks for a file of a closed epoch, so a full disk does not keep that.
+        if !names.is_empty()
+            && let Err(error) = self.unlist_wal_files(names.clone()).await
+        {
+            names.retain(|name| !surveyed_names.contains(name));
+            result = Err(LedgerError::Storage(format!("the progress file: {error}")));
         }
         for name in names {
             let job_name = name.clone();
@@ -265,7 +273,7 @@ impl Store {
                 continue;
             }
             self.wal.files.contents.lock().remove(&name);
-            self.wal.files.former_progress_sizes.lock().retain(|id, _| progress::parse_name(&name) != Some(*id));
+            self.wal.files.former_progress_files.lock().retain(|id, _| progress::parse_name(&name) != Some(*id));
         }
         result
     }

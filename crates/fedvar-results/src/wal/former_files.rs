@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -12,27 +11,24 @@ use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::entry::has_lost_entry;
 use super::files::parse_epoch_id;
-use super::progress::read_progress;
+use super::progress::{self, FileNames};
 use super::record::{Batch, BatchId};
 use crate::directory::Directory;
-use crate::segment::frame::{FrameKind, HEADER_SIZE, Span, measure_intact_frames, read_frame_size, split_frames};
+use crate::segment::frame::{FrameKind, Span, measure_intact_frames, split_frames};
 use crate::segment::sectors::{SectorFailures, SectorScan};
 use crate::store::Store;
-
-/// The smallest unit that a disk writes atomically.
-const SECTOR_SIZE: usize = 512;
 
 pub(super) type Batches = BTreeMap<BatchId, Arc<Batch>>;
 
 /// What a restarted holder may have lost of one epoch. With the default value, it has lost nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Damage {
-    /// A file has bytes that are neither a frame nor a torn write, or a sector that counts as lost.
+    /// A file is missing or lacks a synced entry, or has a sector that counts as lost.
     has_damaged_file: bool,
+    /// The progress file is missing or damaged.
     lacks_progress_file: bool,
-    /// By writer, the highest sequence number in the files that are missing or have lost synced bytes.
-    missing_sequence_numbers: BTreeMap<ExecutorId, u64>,
     /// Why a file cannot be read, as long as it may become readable.
     pub read_error: Option<String>,
     /// A file has been unreadable for less than [`UNREADABLE_SECTOR_TIMEOUT`].
@@ -42,18 +38,18 @@ pub(super) struct Damage {
 impl Damage {
     /// Returns whether a batch above the checkpoints of `epoch` can be gone for good.
     pub fn is_permanent(&self, epoch: &WalEpoch) -> bool {
-        self.has_damaged_file
-            || self.lacks_progress_file && epoch.has_progress_files
-            || self.missing_sequence_numbers.iter().any(|(writer, number)| !epoch.is_checkpointed(*writer, *number))
+        self.has_damaged_file || self.lacks_progress_file && epoch.has_progress_files
     }
 }
 
 #[derive(Default)]
 struct FileContent {
     batches: Batches,
-    /// The end of the intact frames at the start of the file.
-    intact_length: usize,
-    is_damaged: bool,
+    /// For a file that the progress file lists.
+    has_lost_entry: bool,
+    /// For a file of release 0.4, which has only frames.
+    has_invalid_bytes: bool,
+    has_lost_sector: bool,
     read_error: Option<String>,
 }
 
@@ -66,29 +62,23 @@ pub(super) struct FormerFile {
     content: OnceLock<Arc<FileContent>>,
 }
 
-/// Returns whether an interrupted write can have left the invalid `range` of `bytes`: a short frame, or zeroed sectors.
-fn is_torn_write(bytes: &[u8], range: Range<usize>) -> bool {
-    let is_short = range.len() < HEADER_SIZE || read_frame_size(&bytes[range.start..]) > Some(range.len());
-    let (head, tail) =
-        bytes[range.clone()].split_at(range.start.next_multiple_of(SECTOR_SIZE).min(range.end) - range.start);
-    let mut sectors = [head].into_iter().filter(|head| !head.is_empty()).chain(tail.chunks(SECTOR_SIZE));
-    is_short && range.end == bytes.len() || sectors.any(|sector| sector.iter().all(|&byte| byte == 0))
-}
-
 fn decode_file(epoch_id: WalEpochId, bytes: Bytes) -> LedgerResult<FileContent> {
     let measure_frames = |offset: usize| measure_intact_frames(epoch_id, offset as u32, &bytes[offset..]);
-    let (mut content, mut offset) = (FileContent { intact_length: measure_frames(0), ..Default::default() }, 0);
+    let (mut content, mut offset) = (FileContent::default(), 0);
+    content.has_lost_entry = has_lost_entry(epoch_id, &bytes);
+    content.has_invalid_bytes = measure_frames(0) < bytes.len();
     while offset < bytes.len() {
         let end = offset + measure_frames(offset);
         for frame in split_frames(epoch_id, offset as u32, vec![Span::Frames(bytes.slice(offset..end))]) {
-            if !frame.has_kind(FrameKind::WalBatch) {
+            if frame.has_kind(FrameKind::WalEntrySize) {
+                continue;
+            } else if !frame.has_kind(FrameKind::WalBatch) {
                 return Err(LedgerError::Storage("a later release wrote a file of the write-ahead log".into()));
             }
             let batch: Batch = frame.decode_payload()?;
             content.batches.insert(batch.id, batch.into());
         }
         offset = (end..bytes.len()).find(|&offset| measure_frames(offset) > 0).unwrap_or(bytes.len());
-        content.is_damaged |= end < offset && !is_torn_write(&bytes, end..offset);
     }
     Ok(content)
 }
@@ -127,13 +117,21 @@ impl Store {
         let mut content = self.local.run_computation(move || decode_file(epoch_id, bytes)).await??;
         if let Some(Err(error)) = loss {
             let read_error = Some(format!("cannot read {name}: {error}"));
-            return Ok(FileContent { read_error, is_damaged: false, ..content }.into());
+            return Ok(FileContent { read_error, batches: content.batches, ..Default::default() }.into());
         }
-        content.is_damaged |= loss.is_some();
-        if content.is_damaged {
-            tracing::warn!(file = name, "a file of the write-ahead log is damaged");
-        }
+        content.has_lost_sector = loss.is_some();
         Ok(file.content.get_or_init(|| content.into()).clone())
+    }
+
+    /// Returns the list of the former process `incarnation`, or `None` if it is lost. The inner error may end.
+    async fn read_listed_names(&self, incarnation: ExecutorId) -> LedgerResult<Result<Option<FileNames>, String>> {
+        let Some(file) = self.wal.files.find_former_progress_file(incarnation) else { return Ok(Ok(None)) };
+        let name = progress::format_name(incarnation);
+        let read = move |directory: &dyn Directory| match file.read_bytes(directory, &name) {
+            (_, Some(Err(error))) => Ok(Err(format!("cannot read {name}: {error}"))),
+            (bytes, _) => Ok(Ok(progress::decode_file_names(incarnation, bytes))),
+        };
+        Ok(self.local.run_write(read).await?)
     }
 
     /// Returns what the former process `incarnation` has left of epoch `epoch_id`.
@@ -142,72 +140,32 @@ impl Store {
         epoch_id: WalEpochId,
         incarnation: ExecutorId,
     ) -> LedgerResult<(Batches, Damage)> {
-        let progress_size = self.wal.files.find_former_progress_size(incarnation);
-        let read = move |directory: &dyn Directory| {
-            Ok(progress_size.and_then(|size| read_progress(directory, incarnation, size)))
-        };
-        let mut unverified_files = self.local.run_write(read).await?.unwrap_or_default();
-        unverified_files.retain(|name, _| parse_epoch_id(name) == Some(epoch_id));
-        let (mut batches, mut damage) =
-            (Batches::new(), Damage { lacks_progress_file: progress_size.is_none(), ..Default::default() });
+        let (mut batches, mut damage) = (Batches::new(), Damage::default());
+        let listed_names = self.read_listed_names(incarnation).await?;
+        damage.lacks_progress_file = listed_names == Ok(None);
+        damage.read_error = listed_names.clone().err();
+        let mut missing_names = listed_names.ok().flatten().unwrap_or_default();
+        missing_names.retain(|name| parse_epoch_id(name) == Some(epoch_id));
         for (name, file) in self.wal.files.list_former_files(epoch_id) {
             let content = self.read_former_file(&name, file.clone()).await?;
             damage.has_recent_read_error |= content.read_error.is_some()
                 && file.first_error_time.get_or_init(Instant::now).elapsed() < UNREADABLE_SECTOR_TIMEOUT;
             batches.extend(content.batches.clone());
-            damage.has_damaged_file |= content.is_damaged;
             damage.read_error = damage.read_error.or(content.read_error.clone());
-            let has_length = |length: u32| content.read_error.is_some() || length as usize <= content.intact_length;
-            unverified_files.retain(|other_name, progress| *other_name != name || !has_length(progress.length));
+            // A file that is not listed has no acknowledged batch above the checkpoints.
+            let is_damaged = match missing_names.remove(&name) {
+                true => content.has_lost_entry,
+                false => damage.lacks_progress_file && content.has_invalid_bytes,
+            };
+            if is_damaged || content.has_lost_sector {
+                damage.has_damaged_file = true;
+                tracing::warn!(file = name, "a file of the write-ahead log is damaged");
+            }
         }
-        for (writer, number) in unverified_files.into_values().flat_map(|progress| progress.last_sequence_numbers) {
-            let last_number = damage.missing_sequence_numbers.entry(writer).or_default();
-            *last_number = number.max(*last_number);
+        if !missing_names.is_empty() {
+            damage.has_damaged_file = true;
+            tracing::warn!(files = ?missing_names, "files of the write-ahead log are missing");
         }
         Ok((batches, damage))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use fedvar_protocol::codec;
-
-    use super::*;
-    use crate::segment::frame::encode_frame;
-
-    /// Returns a file with two frames of three sectors each.
-    fn create_file() -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for sequence_number in 0..2 {
-            let (id, holder_indexes) = (BatchId { writer: 1, sequence_number }, (0..12_000).collect());
-            let batch = Batch { epoch_id: 7, id, holder_indexes, records: Vec::new() };
-            encode_frame(7, bytes.len() as u32, FrameKind::WalBatch, &codec::encode(&batch), &mut bytes);
-        }
-        bytes
-    }
-
-    #[test]
-    fn flipped_bit_is_damage_unless_it_lengthens_the_last_frame() {
-        let bytes = create_file();
-        let last_size_field = bytes.len() / 2 + 4..bytes.len() / 2 + 8;
-        for index in (0..bytes.len()).filter(|index| !last_size_field.contains(index)) {
-            let mut damaged = bytes.clone();
-            damaged[index] ^= 4;
-            let content = decode_file(7, damaged.into()).unwrap();
-            assert!(content.is_damaged && content.batches.len() == 1, "{index}");
-        }
-    }
-
-    #[test]
-    fn torn_write_is_no_damage() {
-        let bytes = create_file();
-        for length in 0..=bytes.len() {
-            assert!(!decode_file(7, bytes[..length].to_vec().into()).unwrap().is_damaged, "{length}");
-        }
-        for start in (0..bytes.len()).step_by(SECTOR_SIZE) {
-            let mut torn = bytes.clone();
-            torn[start..bytes.len().min(start + SECTOR_SIZE)].fill(0);
-            assert!(!decode_file(7, torn.into()).unwrap().is_damaged, "{start}");
-        }
     }
 }

@@ -6,6 +6,7 @@
 mod append;
 mod barrier;
 mod checkpoint;
+mod entry;
 mod epochs;
 mod files;
 mod former_files;

@@ -94,7 +94,7 @@ impl Store {
         Ok(replies.conclude_from_all_holders(&current_epoch))
     }
 
-    /// Records a loss if a whole write quorum has lost batches. Fails while that may depend on an unreadable file.
+    /// Records a loss if a whole write quorum has lost batches, and a possible one if a part of it has. Fails while that may depend on an unreadable file.
     async fn check_for_loss(
         &self,
         epoch: &WalEpoch,
@@ -108,7 +108,7 @@ impl Store {
             damages.iter().filter(|(_, damage)| damage.read_error.is_some()).map(|(index, _)| *index);
         let suspect_indexes = BitSet::from_iter(lost_indexes.iter().chain(unreadable_indexes));
         let is_quorum_suspect = suspect_indexes.iter().count() >= epoch.write_quorum_size;
-        // After a power loss, another holder cannot tell that it has lost the end of a file.
+        // Another holder cannot tell that its disk was copied while it ran.
         let mut awaited = damages.iter().filter(|(_, damage)| is_quorum_suspect || damage.has_recent_read_error);
         if let Some((index, error)) = awaited.find_map(|(index, damage)| Some((*index, damage.read_error.as_ref()?))) {
             let address = &epoch.holders[index as usize].0;
@@ -116,8 +116,14 @@ impl Store {
                 "coordinator {address} may have the only copy of the newest queries: {error}; if this lasts for more \
                  than {UNREADABLE_SECTOR_TIMEOUT:?}, repair its disk, or remove that file and restart it"
             )));
-        } else if !is_quorum_suspect || epoch.has_loss {
+        }
+        let change_epoch = async |command| {
+            self.ledger.change_manifest(ManifestCommand::ChangeWalEpoch(epoch.id, command)).await.map(drop)
+        };
+        if epoch.has_loss || suspect_indexes.iter().next().is_none() {
             return Ok(());
+        } else if !is_quorum_suspect {
+            return if epoch.has_possible_loss { Ok(()) } else { change_epoch(WalCommand::RecordPossibleLoss).await };
         }
         let holders = Vec::from_iter(lost_indexes.iter().map(|index| &epoch.holders[index as usize].0));
         tracing::error!(
@@ -128,10 +134,7 @@ impl Store {
         let max_age_ms = MAX_BATCH_AGE.as_millis() as u64 + MAX_COMMIT_DELAY_MS;
         let start_unix_ms = epoch.checkpoint_time_unix_ms.saturating_sub(max_age_ms);
         let gap = self.create_audit_gap(self.ledger.create_query_id(), start_unix_ms, self.ledger.get_unix_time_ms());
-        self.ledger
-            .change_manifest(ManifestCommand::ChangeWalEpoch(epoch.id, WalCommand::RecordLoss(gap)))
-            .await
-            .map(drop)
+        change_epoch(WalCommand::RecordLoss(gap)).await
     }
 
     /// Commits the findings of a survey that has locked their keys, or has fenced the epoch.

@@ -77,8 +77,14 @@ pub async fn list_holders(member: &Member, kind: SegmentKind) -> BTreeMap<String
         .collect()
 }
 
+/// Returns whether `name` is the file that each process keeps for the names of its write-ahead log.
+pub fn is_progress_file(name: &str) -> bool {
+    name.starts_with("progress-")
+}
+
 pub fn measure_files(cluster: &Cluster) -> u64 {
-    cluster.segments.values().flat_map(|directory| directory.list_files().unwrap().into_values()).sum()
+    let files = cluster.segments.values().flat_map(|directory| directory.list_files().unwrap());
+    files.filter(|(name, _)| !is_progress_file(name)).map(|(_, size)| size).sum()
 }
 
 pub fn contains_bytes(cluster: &Cluster, pattern: &[u8]) -> bool {

@@ -80,16 +80,118 @@ async fn loss_at_every_holder_gives_410_and_an_audit_gap() {
     }
 }
 
+/// Returns the end of the entries of a file. Each ends with a zero, and the filler has none.
+fn find_entry_end(content: &[u8]) -> usize {
+    content.iter().rposition(|&byte| byte == 0).unwrap() + 1
+}
+
+fn read_wal_file(directory: &MemoryDirectory) -> Vec<u8> {
+    directory.open_file(&find_wal_name(directory)).unwrap().read_range(0, usize::MAX).unwrap().to_vec()
+}
+
+/// Logs a query, and then another before a power loss. Also returns the file of each holder from between the two.
+async fn lose_power_after_second_query() -> (Cluster, QueryRecord, Vec<(usize, Vec<u8>)>) {
+    let cluster = start_cluster(3).await;
+    log_uncommitted_query(&cluster, 0, None).await;
+    let read_file = |index| (index, read_wal_file(&cluster.segments[&index]));
+    let earlier_files = Vec::from_iter(list_wal_holders(&cluster).into_iter().map(read_file));
+    let (cluster, record, holder_indexes) = stop_after_query(cluster, |_| 0).await;
+    assert_eq!(holder_indexes.len(), earlier_files.len());
+    (cluster, record, earlier_files)
+}
+
 #[tokio::test(start_paused = true)]
 async fn loss_at_one_holder_beside_a_torn_write_at_the_others_is_no_gap() {
     for fault in FAULTS {
         let (mut cluster, record, holder_indexes) = crash_after_query(3).await;
-        let other = &cluster.segments[&holder_indexes[1]];
-        other.damage_file(&find_wal_name(other), |content| content.extend_from_within(..30));
+        add_torn_write(&cluster.segments[&holder_indexes[1]]);
         inject_fault(&mut cluster, holder_indexes[0], fault);
         cluster.start_all().await;
         assert_eq!(list_audited_ids(&cluster[2], &Default::default(), 10).await, [record.id]);
         cluster.assert_records(&[record]).await;
+    }
+}
+
+/// Leaves a later sector of a write whose first sector did not persist.
+fn add_torn_write(directory: &MemoryDirectory) {
+    directory.damage_file(&find_wal_name(directory), |content| {
+        let sector_offset = find_entry_end(content).next_multiple_of(512) + 512;
+        content.copy_within(..30, sector_offset);
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn torn_write_at_every_holder_is_no_gap() {
+    for kept_size in [0, 5, 16, 40] {
+        let (mut cluster, record, earlier_files) = lose_power_after_second_query().await;
+        for (index, earlier_file) in earlier_files {
+            let (directory, end) = (&cluster.segments[&index], find_entry_end(&earlier_file) + kept_size);
+            directory
+                .damage_file(&find_wal_name(directory), |content| content[end..].copy_from_slice(&earlier_file[end..]));
+        }
+        cluster.start_all().await;
+        assert_eq!(list_audited_ids(&cluster[2], &Default::default(), 10).await.len(), 1);
+        assert_eq!(cluster[0].results.get_query(record.id).await, Err(LedgerError::QueryNotFound));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_the_last_write_at_every_holder_is_noticed_after_a_power_loss() {
+    let damages: [fn(&mut Vec<u8>, usize); 4] = [
+        |content, start| content.truncate(start),
+        |content, start| content.truncate(start + 40),
+        |content, start| content[start..].fill(0),
+        // The size of the last frame grows.
+        |content, start| content[start + 16 + 5] ^= 0x20,
+    ];
+    for damage in damages {
+        let (mut cluster, record, earlier_files) = lose_power_after_second_query().await;
+        for (index, earlier_file) in earlier_files {
+            let directory = &cluster.segments[&index];
+            directory.damage_file(&find_wal_name(directory), |content| damage(content, find_entry_end(&earlier_file)));
+        }
+        cluster.start_all().await;
+        assert_loss_is_reported(&cluster, &record).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncation_of_every_file_is_noticed() {
+    let (mut cluster, record, holder_indexes) = crash_after_query(3).await;
+    for directory in holder_indexes.iter().map(|index| &cluster.segments[index]) {
+        directory.list_files().unwrap().keys().for_each(|name| directory.damage_file(name, Vec::clear));
+    }
+    cluster.start_all().await;
+    assert_loss_is_reported(&cluster, &record).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_file_whose_first_batch_is_committed_is_noticed_after_a_power_loss() {
+    let cluster = start_cluster(3).await;
+    log_uncommitted_query(&cluster, 0, None).await;
+    sleep(Duration::from_secs(2)).await;
+    let (mut cluster, record, holder_indexes) = stop_after_query(cluster, |_| 0).await;
+    holder_indexes.into_iter().for_each(|index| inject_fault(&mut cluster, index, Fault::Removal));
+    cluster.start_all().await;
+    assert_loss_is_reported(&cluster, &record).await;
+}
+
+/// Returns the first holder's file to its earlier content, and returns the index of the other holder.
+fn restore_first_file(cluster: &Cluster, earlier_files: &[(usize, Vec<u8>)]) -> usize {
+    let [(restored_index, earlier_file), (other_index, _)] = earlier_files else { panic!("expected two holders") };
+    let directory = &cluster.segments[restored_index];
+    directory.damage_file(&find_wal_name(directory), |content| content.clone_from(earlier_file));
+    *other_index
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_beside_a_copy_of_a_running_holder_gives_410() {
+    for fault in [Fault::Truncation, Fault::Removal, Fault::EmptyDisk] {
+        let (mut cluster, record, earlier_files) = lose_power_after_second_query().await;
+        let other_index = restore_first_file(&cluster, &earlier_files);
+        inject_fault(&mut cluster, other_index, fault);
+        cluster.start_all().await;
+        assert!(is_query_removed(&cluster[0], &record).await, "{fault:?}");
     }
 }
 
@@ -104,14 +206,9 @@ async fn one_unreadable_file_is_awaited_for_a_minute_at_most() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn brief_read_error_is_awaited_beside_a_truncation_that_a_power_loss_hides() {
-    let cluster = start_cluster(3).await;
-    log_uncommitted_query(&cluster, 0, None).await;
-    let first_sizes = Vec::from_iter(cluster.segments.values().map(|directory| directory.list_files().unwrap()));
-    let (mut cluster, record, holder_indexes) = stop_after_query(cluster, |_| 0).await;
-    let [truncated, unreadable] = [0, 1].map(|position| cluster.segments[&holder_indexes[position]].clone());
-    let name = find_wal_name(&truncated);
-    truncated.damage_file(&name, |content| content.truncate(first_sizes[holder_indexes[0]][&name] as usize));
+async fn brief_read_error_is_awaited_beside_a_copy_of_a_running_holder() {
+    let (mut cluster, record, earlier_files) = lose_power_after_second_query().await;
+    let unreadable = cluster.segments[&restore_first_file(&cluster, &earlier_files)].clone();
     let end_time = Instant::now() + Duration::from_secs(10);
     unreadable.set_read_fault(move |_, _| Instant::now() < end_time);
     cluster.start_all().await;

@@ -171,7 +171,10 @@ impl Faults {
         let (segments, mut unreadable_names) = (self.coordinators[index].get_disk().segments.clone(), Vec::new());
         let files = segments.list_files().into_iter().flatten();
         for (name, size) in files.filter(|(name, size)| name.starts_with("wal-") && *size > 0) {
-            let offset = self.random.random_range(0..size) as usize;
+            // Each entry ends with a zero, and the filler after the entries has none.
+            let content = segments.open_file(&name).and_then(|file| file.read_range(0, size as usize));
+            let last_offset = content.ok().and_then(|content| content.iter().rposition(|&byte| byte == 0));
+            let offset = self.random.random_range(0..=last_offset.unwrap_or(0));
             match self.random.random_range(0..4) {
                 0 => segments.damage_file(&name, |content| content[offset] ^= 1),
                 1 => segments.damage_file(&name, |content| content.truncate(offset)),
