@@ -261,6 +261,7 @@ impl StateMachine {
             }
             Command::RaiseVersion(version) => {
                 check_support(*version)?;
+                state.purge_earlier_release(transaction, *version);
                 let registry = state.get_registry_mut(transaction);
                 registry.command_version = registry.command_version.max(*version);
                 tracing::info!("the cluster uses command version {}", registry.command_version);

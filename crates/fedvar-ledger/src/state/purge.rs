@@ -31,6 +31,14 @@ impl State {
         registry.blobs.values_mut().for_each(|blob| blob.mark_for_purge());
     }
 
+    /// Precedes a rise to `command_version`. The replaced datasets of an earlier release have people's variant positions.
+    pub(super) fn purge_earlier_release(&mut self, transaction: &mut Transaction, command_version: u32) {
+        let is_upgrade = self.registry.command_version < MIN_COMMAND_VERSION && command_version >= MIN_COMMAND_VERSION;
+        if is_upgrade && self.registry.catalog_version > 0 {
+            self.request_purge(transaction);
+        }
+    }
+
     /// A removed record can hold a part of a result, so it stays on disk for no longer than a released result does.
     pub(super) fn purge_expired_records(&mut self, transaction: &mut Transaction) {
         let horizon_ms = self.progress.clock.query_horizon_ms;

@@ -134,6 +134,17 @@ fn unpack_directory() -> tempfile::TempDir {
     unpack_archive(&codec::decode(&fs::read(get_fixture_path("directory-1.bin")).unwrap()).unwrap())
 }
 
+/// No dataset of the fixture has exact positions, but one that it has replaced may have had them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_the_ledger_of_an_earlier_release_is_purged_at_its_first_start() {
+    for (directory, is_upgrade) in [(unpack_directory(), true), (tempfile::tempdir().unwrap(), false)] {
+        let mut cluster = create_cluster(directory.path());
+        cluster.start_all().await;
+        cluster[0].read_catalog().await.unwrap();
+        assert_eq!(cluster[0].get_history_purge_index().is_some(), is_upgrade);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn directory_of_version_1_opens() {
     let directory = unpack_directory();
