@@ -339,6 +339,8 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [ledger-109-needless-refusals](ledger-109-needless-refusals.md): Four refusals although no write was missing
 - [ledger-110-registration-fills-every-disk](ledger-110-registration-fills-every-disk.md): A registration that did not fit on the disks stopped all queries
 - [ledger-111-checkpoint-fills-every-disk](ledger-111-checkpoint-fills-every-disk.md): A checkpoint filled a disk that had less room than the state
+- [ledger-112-two-replacements](ledger-112-two-replacements.md): Two replacements allowed a second cluster beside a working first one
+- [ledger-113-upgrade-without-a-purge](ledger-113-upgrade-without-a-purge.md): The upgrade left the positions of a replaced dataset in the ledger's files
 - [limits-101-unreserved-plans](limits-101-unreserved-plans.md): limits-101 and limits-102: plans without a reservation exhausted a coordinator's memory
 - [limits-103-permits-of-dead-workers](limits-103-permits-of-dead-workers.md): limits-103: the last permits went to dead workers
 - [limits-104-saturated-site](limits-104-saturated-site.md): A saturated site gave partial answers instead of busy responses

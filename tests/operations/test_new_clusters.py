@@ -9,7 +9,6 @@ from threading import Thread
 import pytest
 from support.cluster import kill_node, restart_node
 from support.federation import start_federation
-from support.known_bugs import check_promise
 from support.paths import BINARY
 from support.polling import poll_condition, wait_until
 from support.ports import reserve_port
@@ -33,15 +32,6 @@ def test_running_worker_prevents_a_second_cluster(tmp_path):
         assert "of an earlier cluster calls it" in str(federation.get_status()["coordinators"])
         kill_node(federation.get_nodes("worker")[0])
         wait_until(lambda: get_site().status == 404)
-
-
-@pytest.mark.known_bug("ledger-108", "empty coordinators at outdated peers create a second cluster")
-def test_emptied_peers_create_no_second_cluster_without_a_worker(tmp_path):
-    """After a `replace`, a voter that these `--peers` do not list may still have the cluster's data."""
-    with start_federation(tmp_path, "--coordinators", 3) as federation, ExitStack() as stack:
-        kill_node(federation.get_nodes("worker")[0])
-        get_site = restart_empty_coordinators(federation, stack)
-        check_promise(not poll_condition(lambda: get_site().status == 404, 60), "404 from a second cluster")
 
 
 def test_non_voter_is_refused_at_a_new_address(tmp_path):

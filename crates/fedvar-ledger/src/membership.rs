@@ -95,11 +95,22 @@ impl ChangeMember {
             (Self::SetRole(_, MemberRole::NonVoter), Some(node_id)) => {
                 let mut voters = list_voter_addresses(membership);
                 voters.remove(address);
-                let ready_count = node.fetch_statuses(&voters).await.values().filter(|peer| peer.is_ready).count();
+                let statuses = node.fetch_statuses(&voters).await;
+                let ready_count = statuses.values().filter(|peer| peer.is_ready).count();
                 if ready_count <= voters.len() / 2 {
                     let voter_count = voters.len();
                     return Err(refuse(format!(
                         "without {address}, {ready_count} of {voter_count} voters would be ready"
+                    )));
+                }
+                let is_outdated =
+                    |peer: &&PeerStatus| peer.configured_peers.contains(address) && lists_minority(peer, &voters);
+                if let Some(PeerStatus { address: member, .. }) = statuses.values().find(is_outdated) {
+                    let list = Vec::from_iter(voters).join(",");
+                    return Err(refuse(format!(
+                        "without {address}, the --peers of coordinator {member} would list a minority of the voters; \
+                         restart it with --peers {list} first, and then run `fedvar admin coordinator declare-lost \
+                         {address}` if that one is down"
                     )));
                 }
                 if node_id == session.identity.node_id {
@@ -137,6 +148,12 @@ pub fn add_routes(router: Router, node: &Arc<Node>) -> Router {
 
 fn refuse(message: String) -> LedgerError {
     LedgerError::InvalidRequest(message)
+}
+
+/// The nodes of one `--peers` create a cluster if they are all empty. The other voters must then have no quorum.
+fn lists_minority(status: &PeerStatus, voters: &BTreeSet<String>) -> bool {
+    let peers = &status.configured_peers;
+    peers.contains(&status.address) && 2 * peers.intersection(voters).count() < voters.len()
 }
 
 impl Node {
@@ -183,11 +200,9 @@ impl Node {
         let (mut members, mut voters) = (list_addresses(&membership), list_voter_addresses(&membership));
         members.insert(address.into());
         let is_new_voter = role == MemberRole::Voter && voters.insert(address.into());
-        // The nodes of one `--peers` create a cluster if they are all empty, so they must not be a minority.
         for (member, status) in self.fetch_statuses(&members).await {
-            let peers = &status.configured_peers;
-            let lists_minority = is_new_voter && 2 * peers.intersection(&voters).count() < voters.len();
-            if peers.contains(&member) && (lists_minority || member != address && peers.len() == 1) {
+            let lists_only_itself = member != address && status.configured_peers.iter().eq([&member]);
+            if lists_only_itself || is_new_voter && lists_minority(&status, &voters) {
                 let list = Vec::from_iter(members).join(",");
                 return Err(refuse(format!("restart coordinator {member} with --peers {list} first")));
             }

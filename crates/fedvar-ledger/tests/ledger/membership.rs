@@ -17,11 +17,11 @@ async fn replacing_every_member_keeps_queries_and_chunks() {
             records.push(commit_query(&cluster[old_index]).await);
         }
         sleep(Duration::from_secs(3)).await;
-        if old_index == 2 {
-            // Its first `--peers` would list only a minority of the voters.
-            cluster.config.peers = (2..6).map(get_address).collect();
-            cluster.stop_node(old_index).await;
-            cluster.start_node(old_index).await;
+        if old_index == 1 {
+            // The first `--peers` would list only a minority of the voters.
+            cluster.config.peers = (1..6).map(get_address).collect();
+            cluster.stop_node(2).await;
+            cluster.start_node(2).await;
             cluster.wait_until_ready().await;
         }
         cluster.start_node(new_index).await;
@@ -46,6 +46,40 @@ async fn replacing_every_member_keeps_queries_and_chunks() {
     cluster.wait_until_ready().await;
     cluster.stop_node(3).await;
     cluster.assert_records(&records).await;
+}
+
+/// After the second replacement, the emptied first peers would create a cluster beside a quorum of the first one.
+#[tokio::test(start_paused = true)]
+async fn removal_is_refused_if_the_configured_peers_would_be_a_minority() {
+    for is_old_voter_down in [false, true] {
+        let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+        let record = commit_query(&cluster[0]).await;
+        // Replacing the same voter again leaves the first peers a majority.
+        for (old_index, new_index) in [(2, 3), (3, 4)] {
+            cluster.start_node(new_index).await;
+            cluster[0].results.add_member(&get_address(new_index), Voter).await.unwrap();
+            cluster[0].results.remove_member(&get_address(old_index)).await.unwrap();
+            cluster.stop_node(old_index).await;
+        }
+        cluster.start_node(5).await;
+        cluster[0].results.add_member(&get_address(5), Voter).await.unwrap();
+        if is_old_voter_down {
+            cluster.stop_node(1).await;
+            sleep(Duration::from_secs(5)).await;
+        }
+        let message = cluster[0].results.remove_member(&get_address(1)).await.unwrap_err().to_string();
+        cluster.config.peers = [0, 4, 5].map(get_address).into();
+        assert!(message.contains(&format!("--peers {}", cluster.config.peers.join(","))), "{message}");
+
+        cluster.stop_node(0).await;
+        cluster.start_node(0).await;
+        if is_old_voter_down {
+            wait_until(async || cluster[0].results.declare_member_lost(&get_address(1)).await.is_ok()).await;
+        }
+        cluster.wait_until_ready().await;
+        cluster[0].results.remove_member(&get_address(1)).await.unwrap();
+        cluster[5].assert_records(&[record]).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
