@@ -130,3 +130,13 @@ def page(browser, service):
     page.close()
     assert errors == []
     assert all(url.startswith(service.url) for url in urls)
+
+
+@pytest.fixture
+def own_page(page, service, request):
+    """The page of a user without earlier queries and watches."""
+    token = service.administer("POST", "/v1/tokens", {"user": request.node.originalname[5:45]})
+    page.token, page.token_id = token["token"], token["id"]
+    page.get_by_role("button", name="Sign out").click()
+    sign_in(page, page.token)
+    return page

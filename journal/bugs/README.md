@@ -108,6 +108,9 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [clients-118-search-again-options](clients-118-search-again-options.md): "Search again" dropped the transcript and the padding
 - [clients-119-list-ends-and-blocks](clients-119-list-ends-and-blocks.md): A list took a short END beside a longer SVLEN, and a block without ALT for an error
 - [clients-120-truncated-list](clients-120-truncated-list.md): A truncated VCF list was a complete "absent"
+- [clients-121-beacon-counts](clients-121-beacon-counts.md): Beacon counted withdrawn people, and gave 0 results beside a hit
+- [clients-122-untitled-row-number](clients-122-untitled-row-number.md): An untitled row that starts with its number was answered at another position
+- [clients-123-frame-mentions-assembly](clients-123-frame-mentions-assembly.md): Python answered a frame on another assembly than it mentioned
 - [count-1-sheet-loses-withdrawal](count-1-sheet-loses-withdrawal.md): A hand-edited sheet lost a withdrawal
 - [count-2-manifest-invents-people](count-2-manifest-invents-people.md): A manifest invented and merged people
 - [count-3-summary-in-two-datasets](count-3-summary-in-two-datasets.md): A summary let the same files into a second dataset

@@ -2,11 +2,14 @@
 
 **Found** by an independent tester of 0.4, in a browser.
 
-**Fixed,** with a test in `tests/page/test_page_conditions.py`: a phone shows a row's change and a contact's site; a protein target's heading has its change; a watch's label submits with Enter;
-a watch that is gone leaves its list; and "Two alleles or more" with a variant or a list is refused in the form's words.
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A download said `variants[23]` for row 25 | Only the tab knows the rows. | The page rewrites the labels of TSV and JSON. Parquet keeps the index, which is that of its own row. |
+| An event named every contact of its site | It had no dataset, although the counts are stored by dataset. | An event has the `datasets` that rose. The page and the command line show their contacts, or else the site's, as an answer does. |
+| "Show: Synonymous" had 21 rows where the filter gives 24 | A row has only its most severe term, and the splice region outranks a synonymous change. | Such a row is synonymous if its `hgvs_p` ends with `=`. A list of all terms in each row would cost every query for one control. |
+| The 100th query split a search in Recent | The count was on the next page. | The oldest record list waits for that page. |
+| A restart split a search | Recent joined a count and its rows within 5 s. | It allows 60 s. |
 
-**Changed without a test:** a phone shows a row's gene and number; site names wrap, and a warning has them; the padding shows only with a part of a gene; a monitor has no dead links;
-an expired session says so; the focus clears the table's header; a watched list shows its first variants; and Recent joins a count and its rows within 60 s.
+The others were omissions: columns on a phone, site names, a protein target's heading, the padding beside a whole gene, an advice, a watched list's variants, a monitor's links, an expired session, the focus under a header, and Enter in a label.
 
-**Open.** The download of a list names an invalid row by its index, because only the tab knows the rows (`test_download_names_the_row_of_an_error`, expected to fail).
-An event names every contact of its site, because it has no dataset. "Show: Synonymous" selects by the most severe term, and the filter by any. The end of a page of Recent can split a search.
+**Test.** `tests/page/test_page_details.py`, `tests/page/test_page_conditions.py`, and `test_event_has_the_contact_of_the_dataset_with_the_new_carrier`.

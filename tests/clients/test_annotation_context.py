@@ -69,6 +69,19 @@ def test_frame_row_of_another_assembly_has_an_error(client, columns):
     assert list(client.annotate(frame, assembly="GRCh38")["fedvar_error"].fillna("")) == ["assembly_mismatch", ""]
 
 
+@pytest.mark.parametrize(
+    "columns", [{"HGVSg": "NC_000017.10:g.101A>G"}, {"pos_hg19": 101}, {"note": "position on hg19"}]
+)
+def test_frame_states_another_assembly_as_a_list_does(client, columns):
+    frame = pandas.concat([pandas.DataFrame(FRAME)] * 300 + [pandas.DataFrame(FRAME | columns)])
+    assert client.annotate(frame, assembly="GRCh38")["fedvar_error"].iloc[-1] == "assembly_mismatch"
+
+
+def test_index_of_a_frame_states_an_assembly(client):
+    frame = pandas.DataFrame(FRAME | {"build": "hg19"}).set_index("build")
+    assert list(client.annotate(frame, assembly="GRCh38")["fedvar_error"]) == ["assembly_mismatch"]
+
+
 def test_frame_with_positions_of_another_assembly_is_refused(client):
     frame = pandas.DataFrame(FRAME).rename(columns={"POS": "pos_hg19"})
     with pytest.raises(fedvar.ApiError, match="states assembly GRCh37"):
@@ -151,7 +164,14 @@ def test_names_of_unconsulted_datasets_state_no_assembly(service, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "columns", [{"coordinates": "17:101:A:G"}, {"INFO": "GRCh37_POS=5"}, {"Lifted from build": 37}, {"Building": 37}]
+    "columns",
+    [
+        {"coordinates": "17:101:A:G"},
+        {"INFO": "GRCh37_POS=5"},
+        {"Lifted from build": 37},
+        {"Building": 37},
+        {"pos_hg19": 5000},
+    ],
 )
 def test_other_columns_of_a_frame_change_nothing(client, columns):
     assert list(client.annotate(pandas.DataFrame(FRAME | columns), assembly="GRCh38")["fedvar_carriers"]) == [3]

@@ -16,6 +16,8 @@ pytestmark = [pytest.mark.xdist_group("client_agreement"), pytest.mark.filterwar
 
 CARRIED, OTHER, MISS = "chr17:101:A:G", "chr17:905:A:G", "chr17:101:A:C"
 FILTERED, UNCALLED, UNCOUNTED = "chr17:1101:A:G", "chr17:1501:A:G", "chr17:1901:A:G"
+# Only a dataset on GRCh37 has it.
+LIFTED = "chr17:1301:A:G"
 # The verdict, the carriers and the request's fields. Each excludes the paused site, unless it names `sites`.
 CASES = {
     "variant": ("present", 3, {"target": CARRIED}),
@@ -38,8 +40,31 @@ CASES = {
     "padding": ("present", 5, {"target": "ABC1", "feature": "exon", "padding": 200}),
     "transcript": ("present", 3, {"target": "ABC1:c.7A>G", "transcript": "NM_000001.2"}),
     "any": ("present", 4, {"variants": [CARRIED, OTHER], "combine": "any"}),
+    "regions": ("present", 4, {"regions": ["chr17:101-101", "chr17:905-905"]}),
+    "consequences": ("absent", 0, {"target": "ABC1", "filter": {"consequences": ["stop_gained"]}}),
+    "protein_change": ("present", 3, {"target": "ABC1", "filter": {"protein_change": "p.Thr3Ala"}}),
+    "frequency": ("present", 1, {"target": "chr17:1-1000", "filter": {"max_carrier_frequency": 0.3}}),
+    "length": ("absent", 0, {"target": "ABC1", "filter": {"min_length": 2, "max_length": 10}}),
+    "position": ("present", 1, {"target": "ABC1", "filter": {"min_position": 900, "max_position": 910}}),
+    "end": ("present", 3, {"target": "ABC1", "filter": {"min_end": 100, "max_end": 110}}),
+    "alleles": ("absent", 0, {"target": "ABC1", "filter": {"ref": "A", "alt": "Y"}}),
+    "overlap": ("present", 1, {"target": "chr17:905-905", "filter": {"min_reciprocal_overlap": 0.5}}),
+    "lifted": ("present", 1, {"target": LIFTED}),
     "all": ("absent", 0, {"variants": [CARRIED, OTHER], "combine": "all"}),
 }
+# The other spellings of `target`, and the options that change neither a verdict nor a count.
+NEUTRAL_FIELDS = {
+    "kind",
+    "assembly",
+    "variant",
+    "region",
+    "gene",
+    "limit",
+    "timeout_s",
+    "wait_for_sites",
+    "site_detail",
+}
+NEUTRAL_FIELDS |= {"include_consequences", "include_datasets", "dataset_limit", "skipped_sites"}
 SCOPE_FIELDS = {"target", "sites", "exclude_sites", "datasets"}
 
 
@@ -63,6 +88,9 @@ def federation(tmp_path_factory):
         (directory / "genes.gff3").write_text(ANNOTATION)
         reference_url = write_reference(directory / "reference.fa", "chr17", SEQUENCE[:511] + "A" * 1500)
         assembly = {"reference_url": reference_url, "annotation_url": (directory / "genes.gff3").as_uri()}
+        federation.service.register_resource("assemblies/GRCh37", {"reference_url": reference_url})
+        (directory / "lift.chain").write_text("chain 1 17 2011 + 1250 1350 17 2011 + 1260 1360 1\n100\n")
+        assembly["chain_urls"] = {"GRCh37": (directory / "lift.chain").as_uri()}
         federation.service.register_resource("assemblies/GRCh38", assembly)
         records = [
             "chr17 101 . A G . PASS . GT:GQ 1/1:99 0/1:5 0/1:99 0/0:99 0/0:99",
@@ -74,11 +102,14 @@ def federation(tmp_path_factory):
         federation.service.administer("PUT", "/v1/columns/stage", {"type": "number"})
         federation.write_table("people.tsv", "sample status stage", *people)
         options = ["--samples=people.tsv", "--queryable-columns=status,stage", "--min-cohort-size=1"]
+        options.append("--assembly=GRCh38")
         federation.add_dataset(federation.write_vcf("lab", "A B C D E", records), *options)
         hidden = federation.write_vcf("hidden", "H", [format_snv(1901, "1/1", "chr17")])
-        federation.add_dataset(hidden, "--max-detail=exists", dataset_id="hidden")
+        federation.add_dataset(hidden, "--max-detail=exists", "--assembly=GRCh38", dataset_id="hidden")
         late = federation.write_vcf("late", "L", [format_snv(101, "0/1", "chr17")])
-        federation.add_dataset(late, dataset_id="late", site_id="b")
+        federation.add_dataset(late, "--assembly=GRCh38", dataset_id="late", site_id="b")
+        earlier = federation.write_vcf("earlier", "O", [format_snv(1311, "0/1", "chr17")])
+        federation.add_dataset(earlier, "--assembly=GRCh37", dataset_id="earlier")
         federation.run_command("admin", "site", "pause", "b")
         yield federation
 
@@ -97,6 +128,13 @@ def format_options(fields):
     return options
 
 
+def test_cases_have_every_option(federation):
+    schemas = federation.service.send_request("GET", "/openapi.json").json()["components"]["schemas"]
+    requests = [fields for _, _, fields in CASES.values()]
+    assert set(schemas["QueryRequest"]["properties"]) == NEUTRAL_FIELDS.union(["exclude_sites"], *requests)
+    assert set(schemas["RowFilter"]["properties"]) == {name for fields in requests for name in fields.get("filter", {})}
+
+
 @parametrize_cases()
 def test_api_and_python(federation, expected, fields):
     assert select_answer(federation.run_query(**fields)["result"]) == expected
@@ -107,7 +145,14 @@ def test_api_and_python(federation, expected, fields):
 
 @parametrize_cases()
 def test_command_line(federation, expected, fields):
-    process = federation.run_command("query", "count", *format_options(fields), check=False)
+    if "regions" in fields:
+        lines = [
+            f"{contig} {int(start) - 1} {end}"
+            for contig, start, end in (re.split("[:-]", r) for r in fields["regions"])
+        ]
+        fields = {name: fields[name] for name in fields if name != "regions"}
+        fields["regions_file"] = federation.write_table("regions.bed", *lines)
+    process = federation.run_command("query", "count", "--assembly=GRCh38", *format_options(fields), check=False)
     lines = dict(re.findall(r"^(Answer|Carriers)  +(\w+)", process.stdout, re.MULTILINE))
     carriers = lines.get("Carriers", "unknown")
     assert (lines["Answer"], None if carriers == "unknown" else int(carriers)) == expected
@@ -141,7 +186,9 @@ def test_annotation(federation, expected, fields):
     (row,) = client.annotate(frame, assembly="GRCh38", allow_partial=True, **options).to_dict("records")
     assert (row["fedvar_verdict"], row["fedvar_carriers"]) == expected
     source = federation.write_vcf("patient", "", [f"{contig} {position} . {reference} {alternate} . . ."])
-    federation.run_command("annotate", source, "-o", "annotated.vcf", *format_options(options), check=False)
+    federation.run_command(
+        "annotate", source, "-o", "annotated.vcf", "--assembly=GRCh38", *format_options(options), check=False
+    )
     carriers = "." if expected[1] is None else expected[1]
     text = (federation.directory / "annotated.vcf").read_text()
     assert f"FEDVAR_VERDICT={expected[0]};FEDVAR_CARRIERS={carriers};" in text
@@ -151,7 +198,7 @@ def test_annotation(federation, expected, fields):
 def test_beacon(federation, expected, fields):
     _, position, reference, alternate = fields["target"].split(":")
     parameters = {"start": int(position) - 1, "referenceBases": reference, "alternateBases": alternate}
-    datasets = fields.get("datasets", ["lab", "hidden", *["late"] * ("sites" in fields)])
+    datasets = fields.get("datasets", ["lab", "hidden", "earlier", *["late"] * ("sites" in fields)])
     document = query_variants(
         federation.service, requestedGranularity="count", datasets=",".join(datasets), **parameters
     )

@@ -137,3 +137,22 @@ def test_frequency_beside_a_half_call_has_no_counts_by_zygosity(federation, targ
     assert entry["frequencies"] == [
         {"population": "Total", "alleleFrequency": 5 / 6, "alleleCount": 5, "alleleNumber": 6}
     ]
+
+
+def test_hit_that_cannot_be_listed_has_no_count_of_0(federation):
+    records = [format_snv(position, contig="chr3") for position in (100, 500, 900)]
+    federation.add_dataset(federation.write_vcf("closed", "H", records), "--max-detail=count", dataset_id="closed")
+    parameters = {"referenceName": "3", "start": 400, "end": 600, "includeResultsetResponses": "HIT"}
+    document = query_variants(federation.service, requestedGranularity="count", **parameters)
+    federation.run_command("dataset", "remove", "closed")
+    assert (document["meta"]["returnedGranularity"], document["responseSummary"]) == ("boolean", {"exists": True})
+    assert [(entry["id"], entry["resultsCount"]) for entry in document["response"]["resultSets"]] == [("closed", 1)]
+
+
+def test_dataset_entry_leaves_out_withdrawn_people(federation):
+    federation.write_table("people.tsv", "sample withdrawn", "V no", "W yes")
+    path = federation.write_vcf("consented", "V W", [format_snv(100, "0/1 0/1", "chr3")])
+    federation.add_dataset(path, "--samples=people.tsv", dataset_id="consented")
+    entries = federation.service.send_request("GET", "/beacon/v2/datasets").json()["response"]["collections"]
+    federation.run_command("dataset", "remove", "consented")
+    assert [entry["sampleCount"] for entry in entries if entry["id"] == "consented"] == [1]

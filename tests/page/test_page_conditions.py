@@ -2,7 +2,7 @@
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import search_target, send_list, sign_in
+from support.browser import search_target, send_list
 
 # One person has one allele there, and nobody has two.
 REGION = "chr17:102-102"
@@ -20,15 +20,6 @@ def paste_list(page, text):
     page.get_by_label("Pasted variants").fill(text)
     page.get_by_role("button", name="Answer the list").click()
     return send_list(page)
-
-
-@pytest.fixture
-def own_page(page, service, request):
-    """The page of a user without earlier queries and watches."""
-    page.token = service.administer("POST", "/v1/tokens", {"user": request.node.originalname[5:45]})["token"]
-    page.get_by_role("button", name="Sign out").click()
-    sign_in(page, page.token)
-    return page
 
 
 def list_watches(page, service):
@@ -50,6 +41,13 @@ def test_two_alleles_apply_to_every_kind_of_answer(page, kind):
 def test_two_alleles_are_refused_for_a_list(page):
     choose_options(page, {"Alleles in a carrier": "2"})
     assert "needs a gene or a region" in paste_list(page, "17-101-A-G\n17-102-C-T")
+
+
+def test_carriers_of_all_are_refused_for_regions(page, tmp_path):
+    choose_options(page, {"Of a list": "all"})
+    (tmp_path / "regions.bed").write_text("chr17\t100\t101\nchr17\t101\t102\n")
+    page.locator("input[type=file]").set_input_files(tmp_path / "regions.bed")
+    assert "needs a list of variants" in send_list(page)
 
 
 def test_existence_keeps_the_combination(page):

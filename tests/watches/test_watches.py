@@ -222,11 +222,13 @@ def test_page_watches_an_answer_and_marks_its_new_events(members, browser):
         assert members.client.list_watches() == []
 
 
-def test_event_of_a_site_without_a_contact_has_those_of_its_datasets(members, browser):
+def test_event_has_the_contact_of_the_dataset_with_the_new_carrier(members, browser):
     members.register_carriers(0, site="b", contact="other@example.org")
+    members.register_carriers(1, dataset="sibling", contact="other@sibling.example.org")
     members.create_watch(FIRST, label="case 1")
     members.register_carriers(2, contact="cohort@example.org")
     members.wait_for_events(1)
+    assert members.client.list_watch_events()[0]["datasets"] == ["a"]
     command = [BINARY, "watch", "events", "--url", members.service.url, "--token", members.service.token]
     table = subprocess.check_output(command, text=True)
     assert "cohort@example.org" in table and "other@" not in table

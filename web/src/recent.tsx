@@ -80,7 +80,7 @@ function isOneSearch(count: QuerySummary, records: QuerySummary): boolean {
 }
 
 // `queries` has the newest first.
-function joinSearches(queries: QuerySummary[]): Search[] {
+function joinSearches(queries: QuerySummary[], hasMore: boolean): Search[] {
   const searches: Search[] = [];
   for (const summary of queries) {
     const later = searches.at(-1);
@@ -90,7 +90,9 @@ function joinSearches(queries: QuerySummary[]): Search[] {
       later.state = STATES_BY_SEVERITY.find((state) => [later.state, summary.state].includes(state)) ?? later.state;
     } else searches.push({ ...summary, ids: [summary.id] });
   }
-  return searches;
+  // The count of the oldest record list can be on the next page.
+  const oldest = searches.at(-1);
+  return hasMore && oldest?.ids.length === 1 && oldest.query.kind === "records" ? searches.slice(0, -1) : searches;
 }
 
 export function RecentQueries() {
@@ -103,7 +105,11 @@ export function RecentQueries() {
     <Card id="recent" title="Your recent queries" takesFocus>
       <ErrorMessage error={error} />
       {isLoaded &&
-        (items.length > 0 ? <Table columns={COLUMNS} items={joinSearches(items)} isPaged={false} /> : "None yet.")}
+        (items.length > 0 ? (
+          <Table columns={COLUMNS} items={joinSearches(items, Boolean(loadMore))} isPaged={false} />
+        ) : (
+          "None yet."
+        ))}
       {loadMore && <ActionButton label="Show older queries" action={loadMore} />}
     </Card>
   );

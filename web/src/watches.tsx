@@ -112,10 +112,12 @@ function renderTarget(query: QueryRequest, entry?: string | null) {
   );
 }
 
-// Returns the site's own contact, or else those of its datasets.
-function listContacts(site: SiteDocument, datasets: Catalog["datasets"]): string[] {
-  if (site.contact) return [site.contact];
-  return [...new Set(datasets.flatMap((dataset) => (dataset.site === site.id && dataset.contact) || []))];
+// Returns the contacts of the event's datasets, or else its site's. An event without datasets means any of them.
+function listContacts({ datasets: ids }: WatchEvent, site: SiteDocument | undefined, datasets: Catalog["datasets"]) {
+  const contacts = datasets
+    .filter(({ id }) => !ids?.length || ids.includes(id))
+    .flatMap((dataset) => dataset.contact ?? site?.contact ?? []);
+  return [...new Set(contacts.length > 0 ? contacts : [site?.contact ?? []].flat())];
 }
 
 const EVENT_LABELS: Record<string, string> = {
@@ -183,11 +185,12 @@ export function WatchesView({ user }: { user: string }) {
   if (!content) return <ErrorMessage error={error} />;
 
   const watches = new Map(content.watches.map((watch) => [watch.id, watch]));
-  const contactsBySite = new Map(sites?.map((site) => [site.id, listContacts(site, datasets ?? [])]));
+  const datasetsBySite = new Map(sites?.map(({ id }) => [id, datasets?.filter(({ site }) => site === id)]));
   const events = content.events.flatMap((event, index) => {
     const [watch, site] = [watches.get(event.watch_id), sites?.find(({ id }) => id === event.site)];
     const isNew = content.firstNewIndex >= 0 && index >= content.firstNewIndex;
-    return watch ? [{ event, watch, site, contacts: contactsBySite.get(event.site) ?? [], isNew }] : [];
+    const contacts = listContacts(event, site, datasetsBySite.get(event.site) ?? []);
+    return watch ? [{ event, watch, site, contacts, isNew }] : [];
   });
   const deleteWatch = async ({ id, label, query }: WatchDocument, signal: AbortSignal) => {
     if (!confirm(`Delete the watch "${label ?? formatTarget(query)}" and its events?`)) return;

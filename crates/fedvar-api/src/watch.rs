@@ -81,6 +81,9 @@ pub struct WatchEvent {
     /// RFC 3339.
     pub time: String,
     pub site: String,
+    /// The site's datasets that show more than before. An event that 0.4 stored has none.
+    #[serde(default)]
+    pub datasets: Vec<String>,
     /// The entry of a list.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variant: Option<String>,

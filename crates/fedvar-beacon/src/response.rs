@@ -78,15 +78,17 @@ impl Beacon {
         let ConclusiveAnswer { result, is_complete, info } =
             ConclusiveAnswer::new(&answer.main, answer.carriers.as_ref())?;
         let exists = result.exists == Some(true);
+        // The number of variants is unknown if only datasets that allow no rows have a hit.
+        let has_total = is_complete && !(exists && result.variant_count == Some(0));
         // A portal reads only the result sets, and those of the complete sites are exact.
         let granularity =
-            request.granularity.filter(|&level| is_complete || level == Granularity::Record).unwrap_or_default();
+            request.granularity.filter(|&level| has_total || level == Granularity::Record).unwrap_or_default();
         let mut response = json!({
             "meta": self.build_meta(request, granularity, Some(&GENOMIC_VARIANT)),
             "responseSummary": {"exists": exists},
             "info": info,
         });
-        if granularity != Granularity::Boolean && is_complete {
+        if granularity != Granularity::Boolean && has_total {
             response["responseSummary"]["numTotalResults"] = json!(result.variant_count.unwrap_or(exists.into()));
             // A dataset that allows counts and not rows would make the two denominators differ. Either query
             // can also have been planned again on a later catalog.
@@ -236,7 +238,8 @@ fn build_result_set(
         "id": dataset.id,
         "setType": "dataset",
         "exists": dataset.exists,
-        "resultsCount": dataset.variant_count.unwrap_or(dataset.exists.into()),
+        // The field is required, so a hit that cannot be listed has its lower bound.
+        "resultsCount": dataset.variant_count.unwrap_or(0).max(dataset.exists.into()),
         "results": records.collect::<Vec<_>>(),
         "info": info,
     }))
@@ -328,7 +331,7 @@ pub fn build_dataset_entry(dataset: &Dataset) -> Value {
         "version": dataset.version.to_string(),
         "site": dataset.site,
         "assemblyId": dataset.assembly,
-        "sampleCount": dataset.sample_count,
+        "sampleCount": dataset.count_people(),
     })
 }
 

@@ -105,6 +105,9 @@ pub(crate) fn build_notations(
     if is_too_large || is_missing(&alternate) || !alleles.iter().all(|allele| ALTERNATE.is_match(allele)) {
         return Err(RowError::InvalidAlternate);
     }
+    if has_contradicting_end(layout, row, position, reference.len().max(alternate.len())) && !alternate.contains('<') {
+        return Err(RowError::OtherEnd);
+    }
     let has_variant = alleles.iter().any(|allele| !PLACEHOLDER_ALLELE.is_match(allele));
     let ends = match alleles.iter().any(|allele| has_span(allele)) {
         true => list_ends(layout, row, position, alleles.len())?,
@@ -114,6 +117,14 @@ pub(crate) fn build_notations(
         alleles.into_iter().zip(ends).filter(|(allele, _)| !has_variant || !PLACEHOLDER_ALLELE.is_match(allele));
     let texts = alleles.map(|(allele, end)| format_with_end(format!("{prefix}{allele}"), end));
     Ok(texts.map(|text| Notation { contig: contig.into(), ..Notation::new(NotationKind::Fields, text) }).collect())
+}
+
+/// Without titles, only the end tells ANNOVAR's columns from a row number or a digit separator before four fields.
+fn has_contradicting_end(layout: &Layout, row: &Row, position: u64, allele_length: usize) -> bool {
+    let is_guessed = layout.titles.cells.len() <= 1
+        && !layout.columns.iter().any(|column| column.is_explicit && column.role == Some(Role::Position));
+    let mut ends = layout.list_values(row, Role::End).filter_map(parse_formatted_number);
+    is_guessed && ends.any(|end| !(position..=position + allele_length as u64).contains(&end))
 }
 
 /// Returns `CONTIG:POSITION` for a row whose location has no alleles. A range stands for its start.

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use itertools::Itertools;
 
+use crate::assembly::AssemblySet;
 use crate::pattern::{Pattern, declare_patterns};
 use crate::role::Role;
 
@@ -143,13 +144,18 @@ pub(crate) fn can_title_assemblies(title: &str) -> bool {
     }
 }
 
-/// Returns whether a column with `title` and the first `cells` states the assembly or the end of spelled alleles.
-pub fn is_context_column(title: &str, cells: &[String]) -> bool {
+/// Returns whether a column can state the assembly or the end of spelled alleles that are queried on `assembly`.
+pub fn is_context_column(title: &str, cells: &[String], assembly: &str) -> bool {
+    let expected = AssemblySet::from_text(assembly);
+    let mentions_other_assembly =
+        |text: &str| AssemblySet::from_text(text) | AssemblySet::from_accession(text) | expected != expected;
     let role = find_title_role(title, &normalize_title(title));
     matches!(role, Some(Role::End | Role::Length | Role::Svlen))
         || can_title_assemblies(title)
         || is_genome_title(title) && cells.iter().any(|cell| ASSEMBLY_VALUE.is_match(cell))
         || cells.iter().any(|cell| crate::statements::ASSEMBLY_CELL.is_match(cell))
+        || mentions_other_assembly(title)
+        || mentions_other_assembly(&cells.join("\n"))
 }
 
 fn find_title_role(title: &str, name: &str) -> Option<Role> {

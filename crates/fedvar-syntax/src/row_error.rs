@@ -40,9 +40,11 @@ pub enum RowError {
     InvalidNotation,
     #[error("the alleles in the row's own columns are not those of its variant")]
     OtherAlleles,
+    #[error("the third column is not the end of the row's alleles; give each column a title")]
+    OtherEnd,
 }
 
-const SUFFIXES: [(RowError, &str); 15] = [
+const SUFFIXES: [(RowError, &str); 16] = [
     (RowError::SurplusCells, " (surplus cells)"),
     (RowError::NoVariant, " (no variant)"),
     (RowError::SeveralVariants, " (several variants)"),
@@ -58,6 +60,7 @@ const SUFFIXES: [(RowError, &str); 15] = [
     (RowError::UnknownGene, " (unknown gene)"),
     (RowError::InvalidNotation, " (invalid notation)"),
     (RowError::OtherAlleles, " (other alleles)"),
+    (RowError::OtherEnd, " (other end)"),
 ];
 
 impl RowError {

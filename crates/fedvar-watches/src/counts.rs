@@ -17,6 +17,8 @@ pub struct Rise {
     pub kind: WatchEventKind,
     pub previous_carrier_count: Option<u64>,
     pub carrier_count: Option<u64>,
+    /// The datasets that show more than before.
+    pub datasets: Vec<Name>,
 }
 
 /// The datasets that have a finding.
@@ -90,11 +92,16 @@ impl SiteCounts {
 
     /// Returns at most one rise for each entry, of the most certain kind.
     pub fn find_rises(&self, previous: &Self) -> Vec<Rise> {
-        let mut uncounted_kinds = BTreeMap::new();
+        let (mut uncounted_kinds, mut risen_datasets) = (BTreeMap::new(), BTreeMap::<u32, Vec<Name>>::new());
         for (id, findings) in &self.0 {
             for (entry_index, &finding) in findings {
                 let earlier = previous.0.get(id).and_then(|findings| findings.get(entry_index));
-                if let Some(kind) = compare_uncounted_findings(earlier.copied().unwrap_or_default(), finding) {
+                let earlier = earlier.copied().unwrap_or_default();
+                let uncounted_kind = compare_uncounted_findings(earlier, finding);
+                if uncounted_kind.is_some() || finding.carrier_count > earlier.carrier_count {
+                    risen_datasets.entry(*entry_index).or_default().push(id.clone());
+                }
+                if let Some(kind) = uncounted_kind {
                     let entry = uncounted_kinds.entry(*entry_index).or_insert(kind);
                     *entry = kind.min(*entry);
                 }
@@ -112,6 +119,7 @@ impl SiteCounts {
                 kind,
                 previous_carrier_count: earlier.get_count(),
                 carrier_count: total.get_count(),
+                datasets: risen_datasets.remove(&entry_index).unwrap_or_default(),
             })
         };
         self.sum_datasets().into_iter().filter_map(find_rise).collect()

@@ -2,14 +2,23 @@
 
 import { buildQueryPath, openExport, sendRequest } from "../api";
 import { buildQueryLink } from "../route";
+import { loadUploadNotes } from "../search/upload";
 import type { QueryDocument } from "../types";
 import { ActionButton } from "../widgets";
 
 const TABLE_FORMATS = ["TSV", "JSON", "Parquet"];
 
+// The service starts the error of a list's entry with its index, and only this tab knows the rows of the file.
+const nameRows = (text: string, rowNumbers: number[]) =>
+  text.replace(/(?<=[\t"])variants\[(\d+)\]/g, (label, index) =>
+    rowNumbers[index] ? `row ${rowNumbers[index]},` : label,
+  );
+
 async function downloadExport(id: string, format: string, signal: AbortSignal) {
   const response = await openExport(id, format, signal);
-  const content = await response.blob().catch(() => Promise.reject(new Error("The download was interrupted")));
+  let content = await response.blob().catch(() => Promise.reject(new Error("The download was interrupted")));
+  const rowNumbers = loadUploadNotes(id)?.rowNumbers;
+  if (rowNumbers && format !== "parquet") content = new Blob([nameRows(await content.text(), rowNumbers)]);
   const link = document.createElement("a");
   link.href = URL.createObjectURL(content);
   link.download = response.headers.get("Content-Disposition")?.split('"')[1] ?? `fedvar.${format}`;

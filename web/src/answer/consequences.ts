@@ -1,7 +1,7 @@
 // The four classes of consequences by which a gene's variants are colored and filtered.
 
 import { abbreviateBases } from "../format";
-import type { QueryResult } from "../types";
+import type { QueryResult, Row } from "../types";
 
 const TERMS_BY_CLASS: Record<string, string[]> = {
   "Loss of function": [
@@ -27,7 +27,11 @@ const CLASSES_BY_TERM = new Map(
   Object.entries(TERMS_BY_CLASS).flatMap(([name, terms]) => terms.map((term) => [term, name] as const)),
 );
 
-export const classifyConsequence = (term?: string | null) => CLASSES_BY_TERM.get(term ?? "") ?? "Other";
+// A row has only its most severe term, which is the splice region for a synonymous change at an exon's edge.
+export const classifyConsequence = ({ consequence, hgvs_p }: Row) =>
+  consequence === "splice_region_variant" && /^p\.(?!Ter|Met1=).*=$/.test(hgvs_p ?? "")
+    ? "Synonymous"
+    : (CLASSES_BY_TERM.get(consequence ?? "") ?? "Other");
 
 export const formatConsequence = (term?: string | null) => term?.replace(/_variant$/, "").replaceAll("_", " ");
 

@@ -37,7 +37,7 @@ export const BY_CONSEQUENCE: Classification = {
     { name: "Missense or in-frame", color: "#b45309" },
     { name: "Loss of function", color: "#c81e1e" },
   ],
-  classifyRow: (row) => classifyConsequence(row.consequence),
+  classifyRow: classifyConsequence,
 };
 
 function classifyType({ ref, alt }: Row): string {

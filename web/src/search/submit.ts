@@ -9,6 +9,9 @@ export const DEFAULT_PADDING = 2;
 const DOSAGE_REFUSAL =
   '"Two alleles or more" needs a gene or a region. Choose "One allele or more"; a variant\'s answer has its homozygous carriers.';
 
+const COMBINATION_REFUSAL =
+  '"Carriers of all" needs a list of variants. A BED file gives the carriers in any of its regions.';
+
 function submitQuery(request: QueryRequest, signal: AbortSignal): Promise<QueryDocument> {
   const headers = { "Idempotency-Key": generateKey() };
   return requestJson("/v1/queries?wait=0.25", {
@@ -25,9 +28,10 @@ export async function submitSearch(
   catalog: Catalog,
   signal: AbortSignal,
 ): Promise<QueryDocument[]> {
+  if (form.regions && form.combine === "all") throw new Error(COMBINATION_REFUSAL);
   // Only a count can apply these conditions, so it also answers whether anybody meets them.
   const combine = form.variants ? form.combine : undefined;
-  const isCount = form.kind !== "exists" || Boolean(combine ?? form.min_dosage);
+  const isCount = form.kind !== "exists" || Boolean(combine ?? form.min_dosage ?? form.group_by);
   const assembly = catalog.assemblies.find(({ id }) => id === form.assembly);
   const feature = form.target ? form.feature : undefined;
   const request: QueryRequest = {
@@ -36,7 +40,6 @@ export async function submitSearch(
     feature,
     padding: feature && (form.padding ?? DEFAULT_PADDING),
     include_consequences: assembly?.has_annotation && assembly.matching === "normalized",
-    group_by: isCount ? form.group_by : undefined,
     combine,
     include_datasets: !form.variants,
   };

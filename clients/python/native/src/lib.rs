@@ -94,8 +94,8 @@ mod _native {
     }
 
     #[pyfunction]
-    fn is_context_column(title: &str, cells: Vec<String>) -> bool {
-        fedvar_lists::is_context_column(title, &cells)
+    fn is_context_column(title: &str, cells: Vec<String>, assembly: &str) -> bool {
+        fedvar_lists::is_context_column(title, &cells, assembly)
     }
 
     #[pyfunction]

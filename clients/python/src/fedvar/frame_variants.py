@@ -14,6 +14,7 @@ MAX_VARIANT_LENGTH = 100_000
 # The rows that the list parser gets at a time.
 PARSED_ROW_COUNT = 500_000
 SAMPLE_ROW_COUNT = 200
+NUMERIC_TYPE = re.compile("u?int|float|double|bool", re.IGNORECASE)
 
 # The names that a column of each role can have, in lower case.
 DEFAULT_COLUMNS = {
@@ -67,6 +68,20 @@ def read_cells(column: Any) -> list[str]:
     return list(map(format_cell, column.to_pylist() if hasattr(column, "to_pylist") else column.to_list()))
 
 
+def read_distinct_cells(column: Any) -> list[str]:
+    """Returns every text of a column, but only its first numbers, which state an assembly only under a title."""
+    data_type = column.type if hasattr(column, "to_pylist") else column.dtype
+    return list(set(read_cells(column[:SAMPLE_ROW_COUNT] if NUMERIC_TYPE.match(str(data_type)) else column)))
+
+
+def get_columns(frame: Any) -> dict[Any, Any]:
+    """The named levels of a pandas index are columns too."""
+    names = getattr(frame, "column_names", None) or list(frame.columns)
+    index_names = frame.index.names if hasattr(frame, "index") else []
+    levels = [name for name in index_names if name is not None and name not in names]
+    return {name: frame[name] for name in names} | {name: frame.index.get_level_values(name) for name in levels}
+
+
 def apply_context(
     transport: Transport,
     variants: Sequence[FrameVariant],
@@ -93,7 +108,8 @@ def apply_context(
 
 def list_variants(transport: Transport, frame: Any, columns: Mapping[str, str], assembly: str) -> list[FrameVariant]:
     """Returns the rows that are variants, sorted."""
-    names = getattr(frame, "column_names", None) or list(frame.columns)
+    frame = get_columns(frame)
+    names = list(frame)
     roles = find_field_columns(names, columns)
     cells = {name: read_cells(frame[name]) for name in roles}
     variants = []
@@ -107,7 +123,7 @@ def list_variants(transport: Transport, frame: Any, columns: Mapping[str, str], 
         name
         for name in other_names
         if roles.get(name) in CONTEXT_ROLES
-        or (name not in roles and is_context_column(str(name), read_cells(frame[name][:SAMPLE_ROW_COUNT])))
+        or (name not in roles and is_context_column(str(name), read_distinct_cells(frame[name]), assembly))
     ]
     cells |= {name: read_cells(frame[name]) for name in context_names}
     spelled = [variant for variant in variants if not variant.text.endswith(">")]

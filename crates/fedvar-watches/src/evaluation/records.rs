@@ -144,7 +144,7 @@ impl Evaluation<'_> {
     }
 
     fn add_event(&mut self, definition: &Definition, site_number: usize, rise: Rise) {
-        let Rise { entry_index, kind, previous_carrier_count, carrier_count } = rise;
+        let Rise { entry_index, kind, previous_carrier_count, carrier_count, datasets } = rise;
         let (watch_id, query, site) = (definition.id, &definition.query, &self.inputs[site_number].version);
         let (owner, time_ms) = (&self.owner.name, self.service.ledger.get_unix_time_ms());
         let number = self.counters.event_count.max(time_ms * EVENT_NUMBERS_PER_MS);
@@ -156,6 +156,7 @@ impl Evaluation<'_> {
             kind,
             time: format_time(time_ms),
             site: site.key.0.to_string(),
+            datasets: datasets.iter().map(ToString::to_string).collect(),
             variant: entries.map(|entries| entries[entry_index as usize].clone()),
             previous_carrier_count,
             carrier_count,

@@ -8,7 +8,7 @@ use fedvar_api::watch::{WatchDocument, WatchEvent, WatchEventKind, WatchRequest}
 use fedvar_client::{Client, ClientConfig};
 
 use super::admin::{OutputFormat, format_api_name, format_optional};
-use super::query::contacts::fetch_site_contacts;
+use super::query::contacts::Members;
 use super::query::{RequestArguments, resolve_assembly};
 use crate::table::format_table;
 
@@ -63,13 +63,13 @@ fn format_watches(watches: Vec<WatchDocument>) -> String {
     format_table(&["ID", "OWNER", "LABEL", "TARGET", "STATE"], rows)
 }
 
-fn format_events(events: Vec<WatchEvent>, watches: &[WatchDocument], contacts: &BTreeMap<String, String>) -> String {
+fn format_events(events: Vec<WatchEvent>, watches: &[WatchDocument], members: &Members) -> String {
     let watches: BTreeMap<_, _> = watches.iter().map(|watch| (&watch.id, watch)).collect();
     let rows = events.into_iter().map(|event| {
         let watch = watches.get(&event.watch_id);
         let label = format_optional(watch.and_then(|watch| watch.label.as_ref()));
+        let contact = members.format_event_contacts(&event);
         let target = format_optional(event.variant.or(watch.map(|watch| format_target(&watch.query))));
-        let contact = contacts.get(&event.site);
         let carriers = match event.kind {
             WatchEventKind::Carriers => [event.previous_carrier_count, event.carrier_count]
                 .map(|count| count.map_or("not counted".to_owned(), |count| count.to_string()))
@@ -96,8 +96,8 @@ pub async fn run(Arguments { action, format, connection }: Arguments) -> Result<
         Action::List => format.print_document(client.list_watches().await?, format_watches),
         Action::Events { id, after } => {
             let events = client.list_watch_events(id.as_deref(), after).await?;
-            let (watches, contacts) = (client.list_watches().await?, fetch_site_contacts(&client).await?);
-            format.print_document(events, |events| format_events(events, &watches, &contacts))
+            let (watches, members) = (client.list_watches().await?, Members::fetch(&client).await?);
+            format.print_document(events, |events| format_events(events, &watches, &members))
         }
         Action::Remove { id } => Ok(client.delete_resource("watches", &id).await?),
     }
