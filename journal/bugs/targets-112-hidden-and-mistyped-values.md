@@ -18,5 +18,19 @@ Test: `test_lone_value_that_no_sheet_shows_is_refused_unless_a_carrier_can_have_
 The exception was wider than its reason in one way, and narrower in another: it applied also if the selection had every dataset with the column, and not to `exclude_sites`, where a right value was refused.
 It now applies exactly if the query leaves out a dataset that has the column and is open to the user.
 
-**Open.** Only that dataset's sheet could then tell a typing error from a right value. Reading it would send a query to a site that the user has excluded, and that the query's audit record does not name.
-The answer is inconclusive, and never wrong. `test_mistyped_value_is_refused_beside_an_unselected_dataset` is expected to fail.
+## What has no fix
+
+Take a query for `status=case` that selects a dataset of controls, beside an unselected one. If that one has cases, the value is right; if it has none, it is a typing error. The two federations differ only in a sheet
+that the query does not consult. So a rule either treats them alike, or learns about that sheet.
+
+| Option | Why it loses |
+| --- | --- |
+| Read the sheet when the selected ones lack the value | An unconsulted dataset is promised not to be read. With an audit record, the steward of a site that the user excluded learns of the query; without one, the site's data is used unseen. |
+| Keep each column's values, or their hashes, on the coordinators | Cells of a sheet would be on central disks and in backups, beyond `cache_ttl_s` and a pause. The hash of a short word hides nothing. |
+| Ask only the workers that have the sheet in memory | The same unseen use, and the same query is refused or answered by chance. |
+| Refuse both | Built first. A count by site then fails at each site without cases, and so does `none` with a value that only others have, although the data decides both. |
+| Answer both | Chosen. The answer is inconclusive, and is true of the consulted datasets. |
+
+An admin who declares the column publishes its values, and each typing error is then refused without a read.
+
+`test_value_of_only_an_unselected_dataset_is_answered` requires the answer, and `test_mistyped_value_is_refused_beside_an_unselected_dataset` is expected to fail.

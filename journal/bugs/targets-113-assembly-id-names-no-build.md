@@ -13,8 +13,7 @@ Without a reference, an ID that contains a build's name and is no alias is refus
 
 ## Cost
 
-A cluster cannot have two references of one build. An assembly that an earlier release registered so keeps answering: a stated build is compared with that of its reference, and a target in a pseudoautosomal
-region is refused with the remedy.
+A cluster cannot have two references of one build. An assembly that an earlier release registered so keeps answering: a stated build is compared with that of its reference.
 
 ## Without a reference
 
@@ -22,5 +21,19 @@ region is refused with the remedy.
 
 A registration now stores the build that the contig lengths in its headers identify. If the datasets of such an assembly agree, that build counts like a reference's. `annotate` sends its header's build in its check.
 Refusing those datasets instead would have blocked the next registration of each existing one. A dataset of 0.4 gets its build at its next registration, and where no header has a length, nothing tells the build.
+
+## Pseudoautosomal targets
+
+At first, each target that overlapped a pseudoautosomal region was refused under such an ID. That refused a whole X or Y, which 0.4 had answered, and also in the usual case of a masked Y, where X has all the data.
+
+Now a target of Y moves to X as under a named build, and the datasets' extents on Y tell whether a record can have stayed there.
+
+| Target | No consulted extent of Y overlaps its copy | One does |
+| --- | --- | --- |
+| A region or a gene | Answered from X | Both copies are searched, and the people united |
+| With consequences, a reciprocal overlap, or positions where X and Y differ | Answered from X | Refused: the filter has the coordinates of X |
+| A variant | Answered from X | Refused: a lookup has one contig, and the two have different strata |
+
+The refusal names the region query and the registration as remedies. Workers take the build from the dataset, so males are diploid in both copies; under 0.4, `sex_column` made them haploid there.
 
 Tests: `test_unnamed_build.py`, and the end of `summary_with_moved_records_needs_an_assembly_that_moves_them`. The refusals on an earlier release's assembly were checked on a cluster that 0.4 had written, and have no test.

@@ -33,4 +33,48 @@ def test_build_that_the_datasets_declare_is_compared_with_a_stated_one(federatio
             build == "GRCh38",
             build == "GRCh37",
         )
-    assert federation.run_query(assembly="ref38", variant="chrX:20000:A:G")["error"]["code"] == "unsupported_target"
+
+
+def register_sex_chromosomes(federation, y_records, is_summary):
+    """M1 is homozygous in PAR1 of X. M2 has a variant on each chromosome outside the pseudoautosomal regions."""
+    federation.service.register_resource("assemblies/ref38", {"allow_missing_reference": True})
+    records = [format_snv(20_000, "1/1 0/0 0/0", "chrX"), format_snv(5_000_000, "0/0 1/1 0/0", "chrX")]
+    records += sorted([format_snv(7_000_000, "0/0 1/1 0/0", "chrY"), *y_records], key=lambda line: int(line.split()[1]))
+    path = federation.write_vcf("lab", "M1 M2 F1", records, ["##contig=<ID=chrX,length=156040895>"])
+    federation.write_table("sheet.tsv", "sample sex", "M1 male", "M2 male", "F1 female")
+    options = ["--assembly", "ref38", "--samples=sheet.tsv", "--sex-column=sex", "--min-cohort-size=1"]
+    federation.add_dataset(*(write_sources(federation, [path])[2] if is_summary else [path]), *options)
+
+
+def get_answer(federation, **request):
+    document = federation.run_query(assembly="ref38", **request)
+    if "error" in document:
+        return document["error"]["code"]
+    return tuple(document["result"][name] for name in ("verdict", "carrier_count", "allele_count"))
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+def test_pseudoautosomal_target_is_answered_from_x_if_y_has_no_record_there(federation, is_summary):
+    register_sex_chromosomes(federation, [], is_summary)
+    for contig in ("chrX", "chrY"):
+        assert get_answer(federation, region=contig) == ("present", 2, 3)
+        assert get_answer(federation, variant=f"{contig}:20000:A:G") == ("present", 1, 2)
+        assert get_answer(federation, variant=f"{contig}:30000:A:G") == ("absent", 0, 0)
+        assert get_answer(federation, region=f"{contig}:10001-99999", filter={"min_position": 20_001})[0] == "absent"
+    assert federation.get_result(assembly="ref38", variant="chrX:20000:A:G")["allele_number"] == 6
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+def test_pseudoautosomal_region_is_searched_on_both_chromosomes(federation, is_summary):
+    """Y:56900000 is X:155713480, in PAR2."""
+    y_records = [format_snv(position, "0/0 0/0 1/1", "chrY") for position in (30_000, 56_900_000)]
+    register_sex_chromosomes(federation, y_records, is_summary)
+    for contig in ("chrX", "chrY"):
+        assert get_answer(federation, region=contig) == ("present", 3, 7)
+        assert get_answer(federation, region=f"{contig}:10001-99999") == ("present", 2, 4)
+        assert get_answer(federation, region=f"{contig}:40000-99999") == ("absent", 0, 0)
+        assert get_answer(federation, variant=f"{contig}:30000:A:G") == "unsupported_target"
+    request = {"region": "chrX:155713000-155714000"}
+    assert get_answer(federation, **request) == ("present", 1, 2)
+    assert get_answer(federation, **request, filter={"min_position": 155_713_100}) == "unsupported_target"
+    assert get_answer(federation, variant="chrX:5000000:A:G") == ("present", 1, 1)

@@ -139,7 +139,8 @@ pub struct Dataset {
     /// A worker has seen a file change since the registration. Each worker confirms all files before it answers.
     #[serde(default)]
     pub has_changed_file: bool,
-    /// The build that the contig lengths in the files' headers identify, if the assembly has no reference.
+    /// The build that the contig lengths in the files' headers identify, if the assembly has no reference. With
+    /// one, see [`crate::catalog::Assembly::find_unnamed_reference_build`].
     #[serde(default)]
     pub declared_build: Option<fedvar_genome::assembly::HumanAssembly>,
     /// The size of the files that this registration read whole.

@@ -90,6 +90,13 @@ impl Assembly {
         Some(self.reference.as_ref()?.contigs.get(key)?.base_count)
     }
 
+    /// Returns the human build that the lengths of its reference identify, if its ID names none. Only a release up to
+    /// 0.4 has registered such an assembly.
+    pub fn find_unnamed_reference_build(&self) -> Option<HumanAssembly> {
+        let reference = self.reference.as_ref().filter(|_| HumanAssembly::from_name(&self.id).is_none())?;
+        HumanAssembly::from_lengths(reference.contigs.iter().map(|(key, contig)| (key, contig.base_count)))
+    }
+
     /// Without a reference, the ID of a human assembly gives the length.
     pub fn get_expected_length(&self, key: &ContigKey) -> Option<u64> {
         match self.reference {

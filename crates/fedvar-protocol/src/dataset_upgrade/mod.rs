@@ -30,6 +30,7 @@ pub(crate) fn upgrade_dataset(dataset: &mut Dataset, files: &mut Arc<DatasetFile
         let file_versions = files.files.iter().map(|file| file.evidence_version);
         dataset.evidence_version = file_versions.min().unwrap_or(record.summary_version);
     }
+    dataset.declared_build = assembly.and_then(Assembly::find_unnamed_reference_build).or(dataset.declared_build);
     dataset.has_withdrawn_owner |=
         files.person_directory.as_ref().is_some_and(PersonDirectory::may_have_withdrawn_owner);
     if dataset.evidence_version > EvidenceVersion::BEFORE_0_3 {

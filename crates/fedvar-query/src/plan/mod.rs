@@ -418,6 +418,6 @@ impl Plan {
     }
 
     pub fn get_ploidy(&self, contig_index: u32) -> ContigPloidy {
-        ContigPloidy::new(&self.echo.assembly, &self.target.contigs[contig_index as usize].key)
+        ContigPloidy::new(self.scope.get_build_name(), &self.target.contigs[contig_index as usize].key)
     }
 }

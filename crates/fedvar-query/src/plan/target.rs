@@ -241,6 +241,7 @@ impl TargetResolver<'_> {
             (_, Some(text)) => self.resolve_regions("region", std::slice::from_ref(text)).await?,
             _ => self.resolve_regions("regions", echo.regions.as_deref().unwrap_or_default()).await?,
         };
+        self.check_unmoved_regions(echo.filter.as_ref(), &target)?;
         self.check_filter_reference(echo, &target)?;
         let locus_texts =
             target.loci.iter().map(|locus| format_locus(&target.contigs[locus.contig_index as usize], locus));
@@ -350,14 +351,14 @@ impl TargetResolver<'_> {
         Err(QueryError::unanswerable("no_coverage", message))
     }
 
-    /// Returns the parts of a region, of which those in a pseudoautosomal region of Y are on X.
+    /// Returns the parts of a region, of which those in a pseudoautosomal region of Y are on X, and also on Y if a
+    /// dataset keeps its records there.
     fn split_region(&self, name: &str, interval: Interval) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
         let (mut parts, mut remainders) = (Vec::new(), vec![interval]);
         let has_x = || self.scope.find_contig(&ContigKey::new("X")).is_some();
         let key = self.resolve_key(name)?;
-        self.check_unnamed_build(&key, interval)?;
-        for region in list_pseudoautosomal_regions(&self.scope.assembly.id, &key) {
-            let is_inside = region.on_y.contains(interval);
+        for region in list_pseudoautosomal_regions(self.get_build_name(), &key) {
+            let is_inside = region.on_y.contains(interval) && self.scope.unnamed_build.is_none();
             let Some(part) = region.move_to_x(interval).filter(|_| is_inside || has_x()) else { continue };
             parts.push((self.resolve_contig("X")?, part));
             if let Some(Interval { start, end }) = remainders.pop() {
@@ -369,12 +370,16 @@ impl TargetResolver<'_> {
         for remainder in remainders {
             parts.push((self.resolve_contig(name)?, remainder));
         }
+        let unmoved_intervals = parts.iter().flat_map(|(contig, part)| self.list_unmoved_intervals(&contig.key, *part));
+        for interval in unmoved_intervals.collect_vec() {
+            parts.push((self.resolve_contig("Y")?, interval));
+        }
         Ok(parts)
     }
 
     /// Returns the position on X of a pseudoautosomal position of Y.
     fn move_to_x(&self, key: &ContigKey, position: u64) -> Option<u64> {
-        let mut regions = list_pseudoautosomal_regions(&self.scope.assembly.id, key);
+        let mut regions = list_pseudoautosomal_regions(self.get_build_name(), key);
         regions.find_map(|region| Some(region.move_to_x(Interval::new(position, position))?.start))
     }
 
@@ -437,10 +442,10 @@ impl TargetResolver<'_> {
 
 /// Returns none unless `key` is Y.
 fn list_pseudoautosomal_regions(
-    assembly_id: &str,
+    build_name: &str,
     key: &ContigKey,
 ) -> impl Iterator<Item = PseudoautosomalRegion> + use<> {
-    let assembly = (key.as_str() == "Y").then(|| HumanAssembly::from_name(assembly_id)).flatten();
+    let assembly = (key.as_str() == "Y").then(|| HumanAssembly::from_name(build_name)).flatten();
     assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions)
 }
 

@@ -153,9 +153,14 @@ fn create_coverage(
         has_only_carriers: dataset.has_only_carriers(),
     };
     let find_targets = |digest: &_| file_targets.get(digest)?.get(contig);
-    // The records of these regions on Y have moved to X.
-    let assembly = HumanAssembly::from_name(&dataset.assembly).filter(|_| contig.as_str() == "X");
-    let regions = assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions);
+    let named_build = HumanAssembly::from_name(&dataset.assembly);
+    let regions = named_build.or(dataset.declared_build).into_iter().flat_map(PseudoautosomalRegion::list_regions);
+    // The records of these regions on Y have moved to X, unless the assembly's ID names no build.
+    let select_interval = |region: PseudoautosomalRegion| match contig.as_str() {
+        "X" => Some(region.on_x),
+        "Y" => named_build.is_none().then_some(region.on_y),
+        _ => None,
+    };
     ContigCoverage::new(strata, declarations, |digest| find_targets(digest).map_or(&[], Vec::as_slice))
-        .with_ploidies(strata, regions.map(|region| region.on_x).collect())
+        .with_ploidies(strata, regions.filter_map(select_interval).collect())
 }

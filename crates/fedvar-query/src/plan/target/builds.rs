@@ -1,5 +1,6 @@
 //! Refuses the positions that mean other bases in the assembly than in the build that a request states.
 
+use fedvar_api::filter::RowFilter;
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::assembly_names::HG19_MITOCHONDRIAL_ACCESSION;
 use fedvar_genome::contig::ContigKey;
@@ -9,7 +10,7 @@ use fedvar_genome::target::PastedTarget;
 use fedvar_protocol::catalog::{Assembly, Catalog};
 use itertools::Itertools;
 
-use super::TargetResolver;
+use super::{Locus, Target, TargetResolver};
 use crate::QueryError;
 
 /// The mitochondrial sequence of a stated build.
@@ -19,21 +20,14 @@ pub(super) enum MitochondrialConvention {
     Cambridge,
 }
 
-/// Returns the human build of an assembly whose ID names none: that of its reference, which only a release up to 0.4
-/// has registered so, or without one, that which its datasets declare.
+/// Returns the human build of an assembly whose ID names none: that of its reference, or without one, that which its
+/// datasets declare.
 pub(crate) fn find_unnamed_build(assembly: &Assembly, catalog: &Catalog) -> Option<HumanAssembly> {
-    if HumanAssembly::from_name(&assembly.id).is_some() {
-        return None;
+    if assembly.reference.is_some() || HumanAssembly::from_name(&assembly.id).is_some() {
+        return assembly.find_unnamed_reference_build();
     }
-    match &assembly.reference {
-        Some(reference) => {
-            HumanAssembly::from_lengths(reference.contigs.iter().map(|(key, contig)| (key, contig.base_count)))
-        }
-        None => {
-            let datasets = catalog.datasets.values().filter(|dataset| dataset.assembly == assembly.id);
-            datasets.filter_map(|dataset| dataset.declared_build).all_equal_value().ok()
-        }
-    }
+    let datasets = catalog.datasets.values().filter(|dataset| dataset.assembly == assembly.id);
+    datasets.filter_map(|dataset| dataset.declared_build).all_equal_value().ok()
 }
 
 impl TargetResolver<'_> {
@@ -42,24 +36,47 @@ impl TargetResolver<'_> {
         self.scope.get_build_name()
     }
 
-    /// Refuses a pseudoautosomal `interval` if the datasets have the records of X and Y apart there.
-    pub(super) fn check_unnamed_build(&self, key: &ContigKey, interval: Interval) -> Result<(), QueryError> {
-        let Some(build) = self.scope.unnamed_build else { return Ok(()) };
-        let has_interval = |region: &PseudoautosomalRegion| match key.as_str() {
-            "X" => region.on_x.overlaps(interval),
-            "Y" => region.on_y.overlaps(interval),
-            _ => false,
+    /// Returns the copies on Y of the pseudoautosomal parts of `interval`, if a consulted dataset can have records
+    /// there. Registration moves them to X only if the assembly's ID names the build.
+    pub(super) fn list_unmoved_intervals(&self, key: &ContigKey, interval: Interval) -> Vec<Interval> {
+        let Some(build) = self.scope.unnamed_build.filter(|_| key.as_str() == "X") else { return Vec::new() };
+        let regions = PseudoautosomalRegion::list_regions(build).into_iter();
+        regions.filter_map(|region| region.move_to_y(interval)).filter(|&part| self.overlaps_y_extent(part)).collect()
+    }
+
+    fn overlaps_y_extent(&self, interval: Interval) -> bool {
+        let layouts = &self.scope.compile_contig(&ContigKey::new("Y")).layouts;
+        layouts.iter().flatten().any(|layout| layout.extent.overlaps(interval))
+    }
+
+    /// Refuses a `filter` that has transcripts or positions of X for one of [`Self::list_unmoved_intervals`].
+    pub(super) fn check_unmoved_regions(&self, filter: Option<&RowFilter>, target: &Target) -> Result<(), QueryError> {
+        let Some((build, filter)) = self.scope.unnamed_build.zip(filter) else { return Ok(()) };
+        let has_limits = filter.min_position.or(filter.max_position).or(filter.min_end).or(filter.max_end).is_some();
+        let needs_x = filter.consequences.is_some()
+            || filter.protein_change.is_some()
+            || filter.min_reciprocal_overlap.is_some() && target.loci.len() > 1;
+        let is_on_y = |locus: &&Locus| target.contigs[locus.contig_index as usize].key.as_str() == "Y";
+        let is_searched = |region: &PseudoautosomalRegion| {
+            let mut parts =
+                target.loci.iter().filter(is_on_y).filter_map(|locus| locus.interval.intersect(region.on_y));
+            parts.any(|part| self.overlaps_y_extent(part))
         };
-        if !PseudoautosomalRegion::list_regions(build).iter().any(has_interval) {
-            return Ok(());
+        let mut regions = PseudoautosomalRegion::list_regions(build).into_iter().filter(is_searched);
+        match regions.any(|region| needs_x || has_limits && region.on_x != region.on_y) {
+            true => Err(self.refuse_unmoved_records()),
+            false => Ok(()),
         }
+    }
+
+    pub(super) fn refuse_unmoved_records(&self) -> QueryError {
         let message = format!(
-            "the target is in a pseudoautosomal region, which only the assembly {} searches on both X and Y; an admin \
-             must register the assembly and the datasets of {} under that ID",
-            build.name(),
-            self.scope.assembly.id
+            "the target is pseudoautosomal, and a dataset can have its records on Y; query its region without conditions \
+             on positions or consequences, or ask an admin to register the assembly {} and its datasets as {}",
+            self.scope.assembly.id,
+            self.get_build_name()
         );
-        Err(QueryError::unanswerable("unsupported_target", message))
+        QueryError::unanswerable("unsupported_target", message)
     }
 
     /// Returns `None` unless `target` states a build, or the request names the assembly by an alias.

@@ -46,7 +46,7 @@ impl TargetResolver<'_> {
             let Ok(region) = parse_region(&text, |name| self.is_contig(name)) else { continue };
             let Ok(key) = self.resolve_key(region.contig) else { continue };
             let interval = region.interval.unwrap_or(Interval::WHOLE_CONTIG);
-            for shared_region in list_pseudoautosomal_regions(&self.scope.assembly.id, &key) {
+            for shared_region in list_pseudoautosomal_regions(self.get_build_name(), &key) {
                 let (on_y, offset) = (shared_region.on_y, shared_region.on_x.start - shared_region.on_y.start);
                 if on_y.contains(interval) && texts.len() == 1 {
                     limits.iter_mut().for_each(|limit| **limit = limit.saturating_add(offset));

@@ -65,7 +65,7 @@ impl TargetResolver<'_> {
     fn move_transcript_to_x(&self, contig: &ContigKey, transcript: &Transcript) -> Option<Transcript> {
         let span = transcript.get_span();
         let region =
-            list_pseudoautosomal_regions(&self.scope.assembly.id, contig).find(|region| region.on_y.contains(span))?;
+            list_pseudoautosomal_regions(self.get_build_name(), contig).find(|region| region.on_y.contains(span))?;
         Some(Transcript {
             exons: transcript.exons.iter().filter_map(|&exon| region.move_to_x(exon)).collect(),
             coding_span: transcript.coding_span.and_then(|span| region.move_to_x(span)),

@@ -160,7 +160,10 @@ impl TargetResolver<'_> {
         other_reading: Option<Variant>,
     ) -> Result<ResolvedVariant, QueryError> {
         self.check_position(&contig.key, variant.position)?;
-        self.check_unnamed_build(&contig.key, variant.span())?;
+        // A lookup searches one contig.
+        if !self.list_unmoved_intervals(&contig.key, variant.span()).is_empty() {
+            return Err(self.refuse_unmoved_records());
+        }
         let interval = compute_search_interval(&variant, self.get_sequence(&contig.key));
         let other_reading = other_reading.filter(|other| *other != variant);
         let surroundings = Some(match self.purpose {
