@@ -6,7 +6,7 @@
 
 **Fix.** A search with either condition is always a count. With `min_dosage` the page submits no record list, and links to the variants of all carriers. A variant or a list with that condition is refused in the form's words. `buildQuestionLink` has every option of a watch.
 
-A tester of 0.5 found that a BED file still lost "Carriers of all", which is now refused. "Existence only" lost the groups in the same way, and is now a count with them.
+A tester of 0.5 found that a BED file still lost "Carriers of all", which is now refused. "Existence only" lost the groups in the same way, and is now a count with them. A list was sent without a bound that is no number, such as `40-60`, because only fields with a pattern were validated.
 
 A labelled table without the condition was rejected: its download and its row in Recent would each need the label too, and either would still say "present".
 

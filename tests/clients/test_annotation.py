@@ -98,7 +98,7 @@ def test_values_equal_those_of_single_queries(service, tmp_path, input_name, out
     for key, field in FIELDS.items():
         expected = [",".join(format_value(result.get(field)) for result in row) or "." for row in results]
         assert read_field(output, key) == expected
-    keys = ",".join(f"INFO/{key}" for key in [*FIELDS, "FEDVAR_PARTIAL"])
+    keys = ",".join(f"INFO/{key}" for key in [*FIELDS, "FEDVAR_PARTIAL", "FEDVAR_UNLIFTED"])
     remainder = run_bcftools("annotate", "--no-version", "-x", keys, output)
     assert [line for line in remainder if "##fedvar_" not in line] == run_bcftools("view", "--no-version", source)
     assert sorted(tmp_path.iterdir()) == sorted({text_path, source, output})
@@ -265,7 +265,7 @@ def test_frame_gets_the_values_of_single_queries(client, create_frame):
         frame = client.annotate(frame, assembly="GRCh38", columns={"Start": "position"})
     assert type(frame) is type(create_frame(ROWS))
     columns = pyarrow.table(frame).to_pydict()
-    assert list(columns) == [*ROWS, *map(str.lower, FIELDS), "fedvar_partial", "fedvar_error"]
+    assert list(columns) == [*ROWS, *map(str.lower, FIELDS), "fedvar_partial", "fedvar_unlifted", "fedvar_error"]
     assert columns["fedvar_error"] == [None, None, "invalid_target", "reference_mismatch", None, "invalid_target"]
     variants = ["17:508:ACA:A", "17:101:A:G", None, None, "17:101:A:C", None]
     results = [client.count(variant, assembly="GRCh38") if variant else None for variant in variants]

@@ -212,3 +212,24 @@ def test_beacon_takes_two_numbers_of_a_column_as_alternatives(federation):
     parameters = {"start": 100, "referenceBases": "A", "alternateBases": "G", "datasets": "lab"}
     document = query_variants(federation.service, requestedGranularity="count", filters="stage=1,stage=3", **parameters)
     assert document["info"]["carrierCount"] == 2
+
+
+def test_annotation_marks_the_alleles_that_do_not_lift(federation):
+    records = [format_snv(position, "0/1", "chr17") for position in (101, 1301)]
+    source = federation.write_vcf("mixed", "P", records)
+    process = federation.run_command("annotate", source, "-o", "mixed.out.vcf", "--assembly=GRCh38", "--sites=a")
+    lines = (federation.directory / "mixed.out.vcf").read_text().splitlines()
+    assert ["FEDVAR_UNLIFTED" in line for line in lines[-2:]] == [True, False]
+    assert "dataset earlier was not consulted" in process.stderr
+    frame = pandas.DataFrame({"chr": "17", "pos": [101, 1301], "ref": "A", "alt": "G"})
+    client = fedvar.Client(federation.service.url, federation.service.token)
+    for rows in (frame, frame[:1]):
+        annotated = client.annotate(rows, assembly="GRCh38", sites=["a"])
+        assert list(annotated["fedvar_unlifted"]) == [True, False][: len(rows)]
+        assert [dataset["id"] for dataset in annotated.attrs["unconsulted_datasets"]].count("earlier") == 1
+
+
+def test_python_has_the_datasets_of_an_answer(federation):
+    client = fedvar.Client(federation.service.url, federation.service.token)
+    result = client.count(CARRIED, assembly="GRCh38", datasets=["lab"], include_datasets=True)
+    assert [(dataset["id"], dataset["carrier_count"]) for dataset in result.datasets] == [("lab", 3)]

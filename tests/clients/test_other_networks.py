@@ -156,3 +156,8 @@ def test_dataset_entry_leaves_out_withdrawn_people(federation):
     entries = federation.service.send_request("GET", "/beacon/v2/datasets").json()["response"]["collections"]
     federation.run_command("dataset", "remove", "consented")
     assert [entry["sampleCount"] for entry in entries if entry["id"] == "consented"] == [1]
+
+
+def test_position_in_a_short_form_has_no_number_of_variants(federation):
+    document = query_variants(federation.service, genomicAlleleShortForm="chr1:100", requestedGranularity="count")
+    assert document["responseSummary"] == {"exists": True}

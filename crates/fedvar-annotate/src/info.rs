@@ -8,7 +8,6 @@ use crate::alleles::{Columns, split_entry, split_list};
 use crate::header::{Header, LineKind};
 
 const KEY_PREFIX: &str = "FEDVAR_";
-const PARTIAL_KEY: &str = "FEDVAR_PARTIAL";
 const METADATA_PREFIX: &str = "##fedvar_annotate_";
 
 struct Field {
@@ -62,16 +61,37 @@ const FIELDS: [Field; 6] = [
     },
 ];
 
+/// A record has a flag if any of its alleles does.
+struct Flag {
+    key: &'static str,
+    description: &'static str,
+    is_set: fn(&Annotation) -> bool,
+}
+
+const FLAGS: [Flag; 2] = [
+    Flag {
+        key: "FEDVAR_PARTIAL",
+        description: "An incomplete site is in no count of this record",
+        is_set: |annotation| annotation.is_partial,
+    },
+    Flag {
+        key: "FEDVAR_UNLIFTED",
+        description: "An allele does not lift to the assembly of some datasets, which were not consulted for it",
+        is_set: |annotation| annotation.is_unlifted,
+    },
+];
+
 pub fn is_own_key(key: &[u8]) -> bool {
     key.starts_with(KEY_PREFIX.as_bytes())
-        && (key == PARTIAL_KEY.as_bytes() || FIELDS.iter().any(|field| field.key.as_bytes() == key))
+        && (FLAGS.iter().any(|flag| flag.key.as_bytes() == key)
+            || FIELDS.iter().any(|field| field.key.as_bytes() == key))
 }
 
 /// `metadata` has the name and the value of each line that describes the annotation.
 pub fn add_header_lines(header: &mut Header, metadata: &[(&str, String)]) {
     let fields = FIELDS.iter().map(|field| (field.key, "A", field.type_name, field.description));
     for (key, number, type_name, description) in
-        fields.chain([(PARTIAL_KEY, "0", "Flag", "An incomplete site is in no count of this record")])
+        fields.chain(FLAGS.iter().map(|flag| (flag.key, "0", "Flag", flag.description)))
     {
         header.remove_definition(LineKind::Info, key);
         header
@@ -95,9 +115,9 @@ pub fn append_entries(annotations: &[Option<Annotation>], output: &mut Vec<u8>) 
             }
         }
     }
-    if annotations.iter().flatten().any(|annotation| annotation.is_partial) {
+    for flag in FLAGS.iter().filter(|flag| annotations.iter().flatten().any(flag.is_set)) {
         output.push(b';');
-        output.extend(PARTIAL_KEY.as_bytes());
+        output.extend(flag.key.as_bytes());
     }
 }
 

@@ -11,7 +11,7 @@ use fedvar_api::query::Verdict;
 /// The code of a verdict is its index plus 1. An entry with the code 0 has no annotation.
 const VERDICTS: [Verdict; 3] = [Verdict::Present, Verdict::Absent, Verdict::Inconclusive];
 const UNKNOWN_COUNT: u32 = u32::MAX;
-/// The verdict's code, `is_partial`, four counts, and the two halves of the frequency.
+/// The verdict's code, the two flags, four counts, and the two halves of the frequency.
 type Entry = [u32; 8];
 const ENTRY_SIZE: usize = size_of::<Entry>();
 
@@ -19,7 +19,7 @@ fn encode_entry(annotation: Annotation) -> Entry {
     let frequency_bits = annotation.allele_frequency.unwrap_or(f64::NAN).to_bits();
     [
         VERDICTS.iter().take_while(|&&verdict| verdict != annotation.verdict).count() as u32 + 1,
-        annotation.is_partial.into(),
+        u32::from(annotation.is_partial) | u32::from(annotation.is_unlifted) << 1,
         annotation.carrier_count.unwrap_or(UNKNOWN_COUNT),
         annotation.allele_count.unwrap_or(UNKNOWN_COUNT),
         annotation.homozygous_count.unwrap_or(UNKNOWN_COUNT),
@@ -30,7 +30,7 @@ fn encode_entry(annotation: Annotation) -> Entry {
 }
 
 fn decode_entry(entry: Entry) -> Option<Annotation> {
-    let [verdict_code, partial_flag, carrier_count, allele_count, homozygous_count, sample_count, low, high] = entry;
+    let [verdict_code, flags, carrier_count, allele_count, homozygous_count, sample_count, low, high] = entry;
     Some(Annotation {
         verdict: VERDICTS[verdict_code.checked_sub(1)? as usize],
         carrier_count: (carrier_count != UNKNOWN_COUNT).then_some(carrier_count),
@@ -38,7 +38,8 @@ fn decode_entry(entry: Entry) -> Option<Annotation> {
         allele_frequency: Some(f64::from_bits(u64::from(high) << 32 | u64::from(low))).filter(|value| !value.is_nan()),
         homozygous_count: (homozygous_count != UNKNOWN_COUNT).then_some(homozygous_count),
         sample_count,
-        is_partial: partial_flag != 0,
+        is_partial: flags & 1 != 0,
+        is_unlifted: flags & 2 != 0,
     })
 }
 

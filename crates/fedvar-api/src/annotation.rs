@@ -88,6 +88,8 @@ pub struct Annotation {
     pub sample_count: u32,
     /// An incomplete site has the variant's contig, and is in no count.
     pub is_partial: bool,
+    /// The variant does not lift to the assembly of some datasets, which are therefore in no count.
+    pub is_unlifted: bool,
 }
 
 /// The fields of these names in a query's document.

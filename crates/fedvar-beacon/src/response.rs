@@ -78,8 +78,9 @@ impl Beacon {
         let ConclusiveAnswer { result, is_complete, info } =
             ConclusiveAnswer::new(&answer.main, answer.carriers.as_ref())?;
         let exists = result.exists == Some(true);
-        // The number of variants is unknown if only datasets that allow no rows have a hit.
-        let has_total = is_complete && !(exists && result.variant_count == Some(0));
+        // A hit has an unknown number of variants if its datasets allow no rows, or if a short form names a position.
+        let has_known_hit_count = result.variant_count.map_or(answer.main.query.variant.is_some(), |count| count > 0);
+        let has_total = is_complete && (!exists || has_known_hit_count);
         // A portal reads only the result sets, and those of the complete sites are exact.
         let granularity =
             request.granularity.filter(|&level| has_total || level == Granularity::Record).unwrap_or_default();

@@ -18,27 +18,28 @@ use fedvar_api::query::Verdict;
 const STATUS_KEY: &str = "fedvar.status";
 const VERDICTS: [Verdict; 3] = [Verdict::Present, Verdict::Absent, Verdict::Inconclusive];
 
-/// A row with an `error` has no other value but `is_partial`, which is false.
+/// A row with an `error` has no other value but its flags, which are false.
 pub fn encode_batch(batch: &AnnotationBatch) -> Result<Vec<u8>, ArrowError> {
     let annotations = || batch.rows.iter().map(|row| row.as_ref().ok());
     let build_counts = |get_count: fn(&Annotation) -> Option<u32>| -> ArrayRef {
         Arc::new(UInt32Array::from_iter(annotations().map(|row| get_count(row?))))
     };
+    let build_flags = |get_flag: fn(&Annotation) -> bool| -> ArrayRef {
+        Arc::new(BooleanArray::from_iter(annotations().map(|row| Some(row.is_some_and(get_flag)))))
+    };
     let verdict_indexes = annotations()
         .map(|row| Some(VERDICTS.iter().position(|&other| Some(other) == row.map(|row| row.verdict))? as i8));
     let verdict_names = Arc::new(StringArray::from_iter_values(VERDICTS.map(Verdict::name)));
     let errors = batch.rows.iter().map(|row| row.as_ref().err().map(|code| code.as_str()));
-    let columns: [(&str, ArrayRef); 8] = [
+    let columns: [(&str, ArrayRef); 9] = [
         ("verdict", Arc::new(DictionaryArray::<Int8Type>::try_new(verdict_indexes.collect(), verdict_names)?)),
         ("carrier_count", build_counts(|row| row.carrier_count)),
         ("allele_count", build_counts(|row| row.allele_count)),
         ("allele_frequency", Arc::new(Float64Array::from_iter(annotations().map(|row| row?.allele_frequency)))),
         ("homozygous_count", build_counts(|row| row.homozygous_count)),
         ("sample_count", build_counts(|row| Some(row.sample_count))),
-        (
-            "is_partial",
-            Arc::new(BooleanArray::from_iter(annotations().map(|row| Some(row.is_some_and(|row| row.is_partial))))),
-        ),
+        ("is_partial", build_flags(|row| row.is_partial)),
+        ("is_unlifted", build_flags(|row| row.is_unlifted)),
         ("error", Arc::new(DictionaryArray::<Int8Type>::from_iter(errors))),
     ];
     let fields = columns.iter().map(|(name, column)| Field::new(*name, column.data_type().clone(), true));
@@ -69,6 +70,7 @@ fn convert_table(table: &RecordBatch) -> Option<AnnotationBatch> {
         get_counts("homozygous_count")?,
         get_counts("sample_count")?,
         table.column_by_name("is_partial")?.as_boolean_opt()?,
+        table.column_by_name("is_unlifted")?.as_boolean_opt()?,
     );
     let rows = rows.map(
         |(
@@ -80,6 +82,7 @@ fn convert_table(table: &RecordBatch) -> Option<AnnotationBatch> {
             homozygous_count,
             sample_count,
             is_partial,
+            is_unlifted,
         )| {
             Some(match error {
                 Some(code) => Err(code.into()),
@@ -91,6 +94,7 @@ fn convert_table(table: &RecordBatch) -> Option<AnnotationBatch> {
                     homozygous_count,
                     sample_count: sample_count?,
                     is_partial: is_partial?,
+                    is_unlifted: is_unlifted?,
                 }),
             })
         },

@@ -179,7 +179,7 @@ export function SearchForm(
   const element = useRef<HTMLFormElement>(null);
   // A file or a pasted list is submitted without the form's own validation.
   const onSubmit = (file?: File) => {
-    const inputs = element.current?.querySelectorAll<HTMLInputElement>("input[pattern]") ?? [];
+    const inputs = element.current?.querySelectorAll<HTMLInputElement>("input:not(#target)") ?? [];
     if ([...inputs].every((input) => input.reportValidity())) props.onSubmit(file);
   };
   // The input would join the lines.

@@ -31,6 +31,7 @@ function RangeFields({ column, condition, onChange }: ConditionProps) {
         step="any"
         aria-label={`${column.name} ${label}`}
         value={condition[bound] ?? ""}
+        onInvalid={openDetails}
         onChange={({ currentTarget }) =>
           onChange({ ...condition, [bound]: currentTarget.value ? currentTarget.valueAsNumber : undefined })
         }

@@ -37,6 +37,7 @@ ADDED_COLUMNS = {
     "homozygous_count": "fedvar_homozygous",
     "sample_count": "fedvar_people",
     "is_partial": "fedvar_partial",
+    "is_unlifted": "fedvar_unlifted",
     "error": "fedvar_error",
 }
 
@@ -106,10 +107,12 @@ def join_batches(batches: Sequence[pyarrow.Table], row_indexes: Sequence[int], r
     """Returns the added columns in the order of the frame. `row_indexes` has the row of each sent variant."""
     import pyarrow
 
-    text, count = pyarrow.string(), pyarrow.int64()
-    types = [text, count, count, pyarrow.float64(), count, count, pyarrow.bool_(), text]
+    text, count, flag = pyarrow.string(), pyarrow.int64(), pyarrow.bool_()
+    types = [text, count, count, pyarrow.float64(), count, count, flag, flag, text]
     schema = pyarrow.schema(zip(ADDED_COLUMNS, types, strict=True))
-    unsent_row = pyarrow.Table.from_pylist([{"is_partial": False, "error": "invalid_target"}], schema)
+    unsent_row = pyarrow.Table.from_pylist(
+        [{"is_partial": False, "is_unlifted": False, "error": "invalid_target"}], schema
+    )
     table = pyarrow.concat_tables([*(batch.select(schema.names).cast(schema) for batch in batches), unsent_row])
     indexes = [len(row_indexes)] * row_count
     for index, row_index in enumerate(row_indexes):
@@ -166,7 +169,8 @@ def annotate_frame(
             unconsulted_datasets=list(unconsulted.values()),
         )
     if unconsulted:
-        descriptions = ", ".join(f"{dataset['id']} ({dataset['reason']})" for dataset in unconsulted.values())
+        causes = {name: dataset.get("detail") or dataset["reason"] for name, dataset in unconsulted.items()}
+        descriptions = ", ".join(f"{name} ({cause})" for name, cause in causes.items())
         warnings.warn(f"these datasets were not consulted: {descriptions}", stacklevel=3)
     if reasons and not allow_partial:
         raise PartialAnnotationError(annotated, reasons)

@@ -158,6 +158,7 @@ class Answer:
     hgvs_c = Field[str | None]()
     hgvs_p = Field[str | None]()
     groups = Field[list[dict[str, Any]]](list)
+    datasets = Field[list[dict[str, Any]] | None]()
     overlapping_variant_count = Field[int | None]()
     variant_count = Field[int | None]()
     sample_count = Field[int | None]()

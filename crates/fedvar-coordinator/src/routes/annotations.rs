@@ -27,7 +27,7 @@ pub fn build_routes() -> ApiRouter {
     request_body(content = String, content_type = "text/plain"),
     responses((status = OK, content_type = "application/vnd.apache.arrow.file",
         description = "For each line: verdict, carrier_count, allele_count, allele_frequency, homozygous_count, \
-            sample_count, is_partial and error. The metadata `fedvar.status` names incomplete and stale sites")))]
+            sample_count, is_partial, is_unlifted and error. The metadata `fedvar.status` names incomplete and stale sites")))]
 async fn annotate_variants(
     State(state): State<SharedState>,
     caller: Caller,

@@ -1,6 +1,7 @@
 //! The answer of a list as the response to an annotation.
 
 use fedvar_api::annotation::{AnnotationBatch, AnnotationStatus};
+use fedvar_api::query::UnconsultedReason;
 
 use super::counts::build_annotation;
 use super::render::{list_stale_sites, list_unconsulted_datasets};
@@ -20,7 +21,15 @@ impl Answer {
             Err(failure) => Err(failure.code.into()),
         });
         let failures = self.sites.iter().filter_map(|site| Some((site.id.to_string(), site.failure.clone()?)));
-        let unconsulted = &plan.unconsulted_datasets;
+        let mut unconsulted = plan.unconsulted_datasets.clone();
+        for lift in plan.target.lifts.iter().filter(|lift| lift.loci.iter().any(Result::is_err)) {
+            for dataset in plan.scope.datasets.iter().filter(|dataset| dataset.assembly == lift.assembly) {
+                if plan.unconsulted_datasets.reasons.iter().all(|(id, _)| *id != dataset.id) {
+                    let detail = "only for the alleles that do not lift to it".to_owned();
+                    unconsulted.push_dataset(dataset, (UnconsultedReason::OtherAssembly, Some(detail)));
+                }
+            }
+        }
         let status = AnnotationStatus {
             matching: plan.matching,
             incomplete_reasons: failures.collect(),

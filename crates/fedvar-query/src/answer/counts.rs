@@ -146,6 +146,7 @@ pub(super) fn build_annotation(variant: &VariantAnswer, variant_text: &str) -> A
         homozygous_count: is_known.then_some(totals.homozygous_count as u32),
         sample_count: variant.sample_count as u32,
         is_partial: variant.reasons.contains(Reason::IncompleteSites),
+        is_unlifted: !variant.lift_failures.is_empty(),
     }
 }
 

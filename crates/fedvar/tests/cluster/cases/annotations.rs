@@ -2,6 +2,7 @@
 
 use fedvar_annotate::fetch_batch;
 use fedvar_api::annotation::{Annotation, AnnotationOptions};
+use fedvar_api::query::UnconsultedReason;
 use serde_json::{Value, json};
 
 use crate::harness::{TIMEOUT, TestCluster};
@@ -29,6 +30,9 @@ pub async fn check_annotation_step(cluster: &TestCluster, assembly: &Value, step
                 .map(|_| json!(result.homozygous_count).as_u64().unwrap() as u32),
             sample_count: result.sample_count as u32,
             is_partial: false,
+            is_unlifted: (result.unconsulted_datasets.iter().flatten())
+                .filter(|dataset| dataset.reason == UnconsultedReason::OtherAssembly)
+                .any(|dataset| dataset.detail.as_ref().is_some_and(|detail| !detail.contains("has no reference"))),
         }),
         Err(error) => Err(error.get_detail().ok_or_else(|| error.to_string())?.code.as_str().into()),
     };
