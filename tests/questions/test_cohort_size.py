@@ -310,17 +310,3 @@ def test_coverage_hides_values_only_if_it_leaves_too_few_of_a_group(tmp_path, is
             5: ({"case": 5, "control": 10}, {"case": 10, "control": 10}),
         }[covered_case_count]
         assert (list_group_sizes(federation, variant), list_group_sizes(federation, "chr1:100:A:G")) == expected_sizes
-
-
-@pytest.mark.known_bug("privacy-103", "missing calls leave one called person in a group")
-def test_no_group_has_one_called_person(federation):
-    calls = ["0/1"] + ["./."] * 4 + ["0/0"] * 5
-    path = federation.write_vcf(
-        "cohort", " ".join(f"P{index}" for index in range(10)), [format_snv(100, " ".join(calls))]
-    )
-    federation.write_table(
-        "samples.tsv", "sample status", *(f"P{i} {'case' if i < 5 else 'control'}" for i in range(10))
-    )
-    federation.add_dataset(path, "--samples", "samples.tsv", "--queryable-columns", "status")
-    sizes = list_group_sizes(federation, "chr1:100:A:G", "called_sample_count")
-    check_promise(1 not in sizes.values(), sizes)

@@ -389,7 +389,7 @@ pub struct QueryResult {
     pub variant_count: Option<u64>,
     /// People whom a file covers in some part of the target, and its carriers.
     pub sample_count: u64,
-    /// Datasets with evidence in records without genotypes, which adds nothing to any count.
+    /// Datasets with withheld calls, or with evidence in records without genotypes, which add nothing to any count.
     ///
     /// Unless `site_detail` is `all`, each `X_datasets` is omitted, and `X_dataset_count` has its length.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -448,8 +448,8 @@ impl QueryResult {
         self.verdict = decision.into();
         self.exists = decision.to_exists();
         let mut reasons = decision.get_reasons();
-        // The carriers with unknown values are genotyped, even if nobody else is selected.
-        if reasons.contains(VerdictReason::UnknownValues) {
+        // The carriers with unknown values or withheld calls are genotyped, even if nobody else is selected.
+        if !reasons.is_disjoint(VerdictReason::UnknownValues | VerdictReason::WithheldCalls) {
             reasons -= VerdictReason::NoGenotypes;
         }
         self.verdict_reasons = reasons.iter().collect();

@@ -263,7 +263,8 @@ impl RegionAnswer {
             undecided.count_people(false);
             let Evidence { counts, reasons, .. } = undecided.evidence;
             self.unknown_value_carrier_count = undecided.groups.iter().map(|totals| totals.carrier_count).sum();
-            self.evidence.reasons |= if counts.has_carrier { Reason::UnknownValues.into() } else { reasons };
+            let carrier_reasons = reasons & Reason::WithheldCalls | Reason::UnknownValues;
+            self.evidence.reasons |= if counts.has_carrier { carrier_reasons } else { reasons };
             let has_other_record = counts.has_uncounted_evidence && !counts.has_carrier && !self.has_hit();
             self.evidence.add_reason_if(has_other_record, Reason::RelatedVariants);
         }

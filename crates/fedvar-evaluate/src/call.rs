@@ -77,6 +77,8 @@ const HIGH_QUALITY_BITS: [u64; 2] = [1 << 59, 1 << 60];
 /// One bit for each [`Genotype::haplotype_index`] among the lines.
 const HAPLOTYPE_SHIFT: u32 = 61;
 const HAPLOTYPE_MASK: u64 = 3 << HAPLOTYPE_SHIFT;
+/// See [`Call::withhold`]. No stored block has it.
+const IS_WITHHELD: u64 = 1 << 63;
 const QUALITY_MASK: u64 = LOW_QUALITY_BITS[0] | LOW_QUALITY_BITS[1] | HIGH_QUALITY_BITS[0] | HIGH_QUALITY_BITS[1];
 
 const PROFILES_MASK: u64 = repeat_for_passing(0xff << PROFILES_SHIFT);
@@ -149,6 +151,18 @@ impl Call {
         Self { bits: encode_line(genotype, is_passing), facts: [(fact, is_passing)].into_iter().collect() }
     }
 
+    /// The call that stands for any genotype that a query must not see. The person is missing, and may be a carrier, as
+    /// on a line with [`LineFact::WithdrawnEvidence`].
+    pub(crate) fn withhold() -> Self {
+        let call = Self::with_fact(Genotype::UNCALLED, true, LineFact::WithdrawnEvidence);
+        Self { bits: call.bits | IS_WITHHELD, ..call }
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_withheld(&self) -> bool {
+        self.bits & IS_WITHHELD != 0
+    }
+
     #[inline(always)]
     pub(crate) fn from_bits(bits: u64) -> Self {
         Self { bits, facts: LineFacts::NONE }
@@ -215,10 +229,8 @@ impl Call {
     #[inline]
     pub fn merge(&self, other: &Self) -> Self {
         let union = self.bits | other.bits;
-        let mut merged = Self::from_bits(
-            union
-                & (repeat_for_passing(IS_LISTED | IS_EVIDENCE) | PROFILES_MASK | IS_FILTERED_CARRIER | HAPLOTYPE_MASK),
-        );
+        let flags = repeat_for_passing(IS_LISTED | IS_EVIDENCE) | IS_FILTERED_CARRIER | IS_WITHHELD;
+        let mut merged = Self::from_bits(union & (flags | PROFILES_MASK | HAPLOTYPE_MASK));
         for mask in [CALLED_MASK, DOSAGE_MASK, CALLED_MASK << PASSING_SHIFT, DOSAGE_MASK << PASSING_SHIFT] {
             merged.bits |= (self.bits & mask).max(other.bits & mask);
         }

@@ -95,12 +95,16 @@ impl VariantCounts {
             BaseCall::NoCall => (0, coverage.has_missing_calls),
             BaseCall::Omitted => (0, coverage.requires_call),
         };
-        let called_count =
-            if genotype.called_count > 0 || is_filtered { genotype.called_count } else { reference_ploidy };
+        let called_count = if genotype.called_count > 0 || is_filtered || call.is_withheld() {
+            genotype.called_count
+        } else {
+            reference_ploidy
+        };
         let has_missing_call = is_listed && (coverage.has_missing_calls || coverage.covers_listed_people);
         // Unlike `./.` in a merged call set, a call that an option hides never stands for a reference call.
         let is_hidden = is_filtered || call.has_low_quality();
-        let is_missing = has_missing_call || is_base_missing || (is_hidden && coverage.is_covered);
+        let is_missing =
+            has_missing_call || is_base_missing || (is_hidden && coverage.is_covered) || call.is_withheld();
         if coverage.has_only_carriers && genotype.copy_count == 0 {
             add(&mut self.missing_sample_count, (called_count > 0 || is_missing || coverage.is_covered).into());
         } else if called_count > 0 {

@@ -13,6 +13,7 @@ mod build;
 mod call;
 mod callability;
 mod carrier_partition;
+mod cohorts;
 mod combination;
 mod composite_query;
 mod counts;
@@ -54,6 +55,7 @@ pub use build::{
 };
 pub use call::{Call, CallClass, Genotype, SitesOnlyEvidence};
 pub use callability::Callability;
+pub use cohorts::Cohorts;
 pub use combination::{CombinedPeople, SetOperation};
 pub use counts::VariantCounts;
 pub use coverage::{ContigCoverage, Coverage, Declarations};

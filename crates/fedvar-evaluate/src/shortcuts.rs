@@ -93,7 +93,7 @@ impl Evaluator<'_> {
 
     /// Returns the withdrawn people if the query counts exactly all others. Its counts are then the stored ones minus theirs.
     pub fn select_withdrawn_people(&self) -> Result<&Group, Unsupported> {
-        let Some([Group { person_counts, withdrawn: Some(withdrawn), people: _ }]) = self.groups else {
+        let Some([Group { person_counts, withdrawn: Some(withdrawn), people: _, cohorts: None }]) = self.groups else {
             return Err(Unsupported);
         };
         let mut counts = person_counts.iter().zip(&withdrawn.person_counts).zip(self.strata.person_counts());

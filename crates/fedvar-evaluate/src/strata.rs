@@ -13,6 +13,7 @@ use fedvar_genome::gaps::FileGaps;
 use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals};
 use serde::{Deserialize, Serialize};
 
+use crate::cohorts::Cohorts;
 use crate::sample_set::{MAX_SAMPLE_COUNT, PersonNumber, SampleSet};
 
 /// The stratum of a person who is in no file on the contig, or is excluded.
@@ -478,6 +479,8 @@ pub struct Group {
     pub(crate) person_counts: Vec<u32>,
     /// The people of the strata who are withdrawn, and so in no group.
     pub(crate) withdrawn: Option<Arc<Group>>,
+    /// Set if the query must not see the calls that these would isolate. It is equal in all groups of a query.
+    pub(crate) cohorts: Option<Arc<Cohorts>>,
 }
 
 impl Strata {
@@ -532,12 +535,16 @@ impl Strata {
 impl Group {
     pub fn new(people: SampleSet, strata: &Strata) -> Self {
         let person_counts = strata.count_people_by_stratum(&people);
-        Self { people, person_counts, withdrawn: None }
+        Self { people, person_counts, withdrawn: None, cohorts: None }
     }
 
     /// A line without GT is no evidence if its file has one of the `withdrawn` people.
     pub fn with_withdrawn(self, withdrawn: Option<Arc<Self>>) -> Self {
         Self { withdrawn, ..self }
+    }
+
+    pub fn with_cohorts(self, cohorts: Option<Arc<Cohorts>>) -> Self {
+        Self { cohorts, ..self }
     }
 
     pub fn get_people(&self) -> &SampleSet {

@@ -25,6 +25,8 @@ pub enum Reason {
     InvalidVariants,
     /// Only unknown values keep a carrier out of the query's `people`.
     UnknownValues,
+    /// A carrier's call may be withheld, because too few people of their group are genotyped.
+    WithheldCalls,
 }
 
 impl Reason {
@@ -37,6 +39,7 @@ impl Reason {
             Self::Filtered => "filtered",
             Self::UnverifiedDatasets => "unverified_datasets",
             Self::UnknownValues => "unknown_values",
+            Self::WithheldCalls => "withheld_calls",
         }
     }
 }
@@ -53,6 +56,7 @@ impl fmt::Display for Reason {
                 "a dataset that was not read whole, or was read by outdated rules, may hold the target"
             }
             Self::UnknownValues => "only unknown values keep a carrier out of the selected people",
+            Self::WithheldCalls => "calls are withheld, because too few people of a group are genotyped",
         };
         write!(formatter, "{} ({meaning})", self.name())
     }

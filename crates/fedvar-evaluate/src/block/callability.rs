@@ -193,12 +193,7 @@ impl Block {
             interval,
             number_count,
             |ChangedSet { position, callability, is_transient, people }| {
-                let people = match &people {
-                    EncodedPeople::One(person) => Members::List(std::slice::from_ref(person)),
-                    &(EncodedPeople::Set(mut set) | EncodedPeople::RowSet { mut set, .. }) => {
-                        decoder.decode_set(&mut set, number_count)?
-                    }
-                };
+                let people = people.decode(&mut decoder, number_count)?;
                 visit(ChangedSet { position, callability, is_transient, people })
             },
         )
@@ -206,11 +201,11 @@ impl Block {
 
     /// Visits the changes up to the end of `interval` in order, without the transient ones before it.
     #[inline]
-    pub(super) fn visit_encoded_changes(
-        &self,
+    pub(super) fn visit_encoded_changes<'a>(
+        &'a self,
         interval: Interval,
         number_count: u32,
-        mut visit: impl FnMut(ChangedSet<EncodedPeople<'_>>) -> Option<()>,
+        mut visit: impl FnMut(ChangedSet<EncodedPeople<'a>>) -> Option<()>,
     ) -> Result<(), EvaluateError> {
         let (rows, mut input) = self.split_content()?;
         if !input.is_empty() && self.detail < Detail::Calls {
@@ -260,6 +255,17 @@ pub(super) enum EncodedPeople<'a> {
         offset: usize,
         set: &'a [u8],
     },
+}
+
+impl EncodedPeople<'_> {
+    /// Returns `None` if the set is malformed.
+    #[inline(always)]
+    pub fn decode<'a>(&'a self, decoder: &'a mut SetDecoder, number_count: u32) -> Option<Members<'a>> {
+        match self {
+            Self::One(person) => Some(Members::List(std::slice::from_ref(person))),
+            &(Self::Set(mut set) | Self::RowSet { mut set, .. }) => decoder.decode_set(&mut set, number_count),
+        }
+    }
 }
 
 /// Appends the encoded changes of `input` with a copy of each set that they share with `encoded_rows`.

@@ -3,11 +3,13 @@
 //! `docs/internals/summary-format.md` describes the encoding. Positions are relative, so a block can be moved.
 
 mod callability;
+mod callability_cursor;
 mod masking;
 mod refinement;
 mod row;
 mod slices;
 mod version_4;
+mod withholding;
 
 use std::sync::Arc;
 
@@ -17,11 +19,13 @@ use fedvar_genome::varint::{read_byte_string, read_varint};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::callability::{DISTANCE_SHIFT, IS_ONE_PERSON, IS_TRANSIENT, ROW_SET_MARKER};
+pub(crate) use self::callability_cursor::{CallabilityCursor, CallabilitySets};
 pub use self::masking::BlockMasker;
 pub use self::refinement::StrataMapping;
 pub(crate) use self::row::REMAINDER_MARKER;
 pub use self::row::{ClassMembers, Row, RowReader};
 pub use self::slices::SliceTotals;
+pub(crate) use self::withholding::WithheldRow;
 use crate::EvaluateError;
 use crate::sample_set::SampleSet;
 

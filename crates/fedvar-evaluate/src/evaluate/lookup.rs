@@ -100,6 +100,7 @@ impl Evaluator<'_> {
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
                 has_withdrawn_evidence |= !is_count_only && self.has_withdrawn_evidence(&row, &mut decoder)?;
+                result.reasons.extend(self.list_withheld_people(&row)?.first().map(|_| Reason::WithheldCalls));
                 if variant.end > last_end && self.count_row(&row, &mut decoder)?.counts.exists() {
                     last_end = variant.end;
                 }

@@ -14,6 +14,7 @@ mod rows;
 mod segments;
 mod table;
 mod withdrawals;
+mod withholding;
 mod witness;
 
 use std::ops::ControlFlow;
@@ -85,6 +86,10 @@ impl Evaluator<'_> {
     /// `blocks` are ascending and disjoint, and hold the intervals of the operation's lookups or selection.
     pub fn evaluate(&self, operation: &Operation, blocks: &[Block]) -> Result<TaskAnswer, EvaluateError> {
         if let Operation::Lookup(lookups) = operation {
+            if self.withholds_calls() {
+                let visible = self.withhold_calls(blocks, &self.list_intervals(operation), &|_| true)?;
+                return self.look_up_all(lookups, &visible.blocks).map(TaskAnswer::Lookup);
+            }
             return self.look_up_all(lookups, blocks).map(TaskAnswer::Lookup);
         }
         let mut answer = self.create_region_answer();

@@ -186,7 +186,9 @@ impl<'a> Evaluator<'a> {
         let Some(sequence) = self.sequence.filter(|_| !row.key.is_possible()) else { return Ok(false) };
         let Some(misreading) = Misreading::find(&row.key.to_variant(), sequence) else { return Ok(false) };
         let counter = self.count_row(row, &mut SetDecoder::default())?;
-        let may_exist = counter.counts.exists() || counter.is_listed && matches!(misreading, Misreading::Exchanged(_));
+        let may_exist = counter.counts.exists()
+            || !self.list_withheld_people(row)?.is_empty()
+            || counter.is_listed && matches!(misreading, Misreading::Exchanged(_));
         Ok(may_exist && self.options.may_keep_misreading(&row.key, misreading, sequence))
     }
 

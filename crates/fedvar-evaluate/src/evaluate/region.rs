@@ -9,6 +9,7 @@ use crate::answer::{GroupTotals, RegionAnswer, RegionTotals, TaskAnswer};
 use crate::block::{Block, ClassMembers, Detail, Row, Totals};
 use crate::coverage::Coverage;
 use crate::dosages::RegionDosages;
+use crate::key::RowKey;
 use crate::operation::{Operation, Selection};
 use crate::quality::{CallFilter, CallQuality, has_call_quality};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, for_each_set_bit};
@@ -44,17 +45,31 @@ impl Evaluator<'_> {
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
         let selection = operation.get_selection().expect("a lookup has no region");
-        let selected_blocks = select_blocks(blocks, selection.interval)?;
+        let is_kept = |key: &RowKey<'_>| {
+            let (options, sequence) = (self.options, self.sequence);
+            !key.is_possible()
+                && selection.selects(key.get_certain_interval())
+                && (options.lists_segments || options.keeps_variant(key, sequence))
+        };
+        let visible = self.withhold_calls(blocks, &[selection.interval], &is_kept)?;
+        answer.evidence.add_reason_if(visible.has_withheld_call, Reason::WithheldCalls);
+        let selected_blocks = select_blocks(&visible.blocks, selection.interval)?;
         match operation {
             Operation::Count(_) if self.options.min_dosage > 1 => {
                 self.sum_dosages(selection, selected_blocks, answer)?
             }
             Operation::Count(_) => self.count_blocks(selection, selected_blocks, has_all_carriers, answer)?,
-            Operation::Rows(_) => self.list_rows(selection, blocks, answer)?,
+            Operation::Rows(_) => self.list_rows(selection, &visible.blocks, answer)?,
             _ if self.options.lists_segments => return self.list_segments(selection, selected_blocks, answer),
             _ => self.find_carrier(selection, selected_blocks, answer)?,
         }
-        if !answer.has_hit() && !self.options.is_count_only {
+        if answer.has_hit() {
+            return self.add_possible_rows(selection, selected_blocks, answer);
+        }
+        // A miss also depends on the rows that are not kept.
+        let visible = self.withhold_calls(blocks, &[selection.interval], &|_| true)?;
+        let selected_blocks = select_blocks(&visible.blocks, selection.interval)?;
+        if !self.options.is_count_only {
             match &self.options.consequences {
                 _ if self.options.skips_witnesses => {}
                 Some(filter) => intersect_intervals(&[selection.interval], filter.get_required_intervals())
@@ -190,8 +205,9 @@ impl Evaluator<'_> {
 
     /// Returns the tracks of the people in all groups.
     pub(super) fn compute_tracks(&self, block: &Block, interval: Interval) -> Result<Tracks, EvaluateError> {
-        let united_group =
-            self.unite_groups().map(|people| [Group { people, person_counts: Vec::new(), withdrawn: None }]);
+        let united_group = self
+            .unite_groups()
+            .map(|people| [Group { people, person_counts: Vec::new(), withdrawn: None, cohorts: None }]);
         let groups = united_group.as_ref().map(<[Group; 1]>::as_slice);
         Ok(block.compute_tracks(interval, self.strata, groups)?.swap_remove(0))
     }
@@ -387,8 +403,9 @@ impl Evaluator<'_> {
             if !self.options.has_protein_change(&row.key, self.sequence) {
                 return Ok(ControlFlow::Continue(()));
             }
-            let is_filtered =
-                self.count_row(&row, decoder)?.counts.exists() && !self.options.keeps_variant(&row.key, self.sequence);
+            let may_exist =
+                self.count_row(&row, decoder)?.counts.exists() || !self.list_withheld_people(&row)?.is_empty();
+            let is_filtered = may_exist && !self.options.keeps_variant(&row.key, self.sequence);
             answer.evidence.add_reason_if(is_filtered, Reason::Filtered);
             if let Some(is_called) =
                 self.find_call(&row, decoder)?.filter(|&is_called| is_called || answer.has_missing_base)

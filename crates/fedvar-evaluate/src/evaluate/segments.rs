@@ -144,6 +144,7 @@ impl Evaluator<'_> {
                 });
             })?;
         }
+        carriers.extend(self.list_withheld_people(row)?.into_iter().map(Some));
         let types = classify_key(&row.key).list_other_readings();
         Ok((!carriers.is_empty()).then_some(Segment { span: row.key.span, types, carriers }))
     }
@@ -234,7 +235,7 @@ impl Evaluator<'_> {
             if is_segment(&row.key)
                 && span.end >= self.options.min_end
                 && self.find_segment_reach(span).is_some()
-                && self.count_row(&row, decoder)?.counts.exists()
+                && (self.count_row(&row, decoder)?.counts.exists() || !self.list_withheld_people(&row)?.is_empty())
             {
                 answer.segment_seeds.push(span);
             }

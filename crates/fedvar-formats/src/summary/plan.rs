@@ -21,7 +21,9 @@ pub struct Precision {
 
 impl Precision {
     pub fn predict(evaluator: &Evaluator<'_>, operation: &Operation) -> Self {
-        let has_totals = matches!(operation, Operation::Exists(_) | Operation::Count(_));
+        // Dosages include the withheld calls.
+        let has_totals =
+            matches!(operation, Operation::Exists(_) | Operation::Count(_)) && !evaluator.withholds_calls();
         let merges_rows = evaluator.strata.has_version_3_blocks && matches!(operation, Operation::Count(_));
         if evaluator.strata.is_refined || merges_rows {
             return Self { detail: Detail::Calls, uses_totals: false, counts_people: false };

@@ -172,7 +172,8 @@ pub(crate) struct DatasetAnswer {
     pub is_unverified: bool,
     /// Set for a dataset of another assembly. See [`VariantAnswer::lift_failures`].
     pub lift_index: Option<usize>,
-    /// Its index can hide a carrier of the regions, so it is uncounted even without a hit. It is stored after the document.
+    /// Its index can hide a carrier of the regions, or it withholds calls, so it is uncounted even without a hit. It is
+    /// stored after the document.
     #[serde(skip)]
     pub may_hide_carriers: bool,
 }

@@ -187,7 +187,8 @@ impl<'a> SiteBuilder<'a> {
             decision: self.merger.decide_dataset(index, self.has_invalid_entry),
             is_unverified: planned.dataset.is_unverified(),
             lift_index: planned.lift_index,
-            may_hide_carriers: !planned.adds_counts && planned.dataset.trusts_index() && planned.may_hide_target(),
+            may_hide_carriers: !planned.adds_counts && planned.dataset.trusts_index() && planned.may_hide_target()
+                || self.merger.has_withheld_calls(index),
         }
     }
 

@@ -175,6 +175,7 @@ impl DatasetTotals {
             evidence.counts.carrier_count *= u64::from(length);
             evidence.counts.allele_count *= u64::from(length);
             self.evidence.counts += evidence.counts;
+            self.evidence.reasons |= evidence.reasons & Reason::WithheldCalls;
             self.hit_count += length as usize;
             self.variant_count += u64::from(length) * u64::from(details.is_none_or(|details| details.rows.is_empty()));
         } else {

@@ -203,7 +203,9 @@ impl VariantBuilder {
         let details = result.details.as_deref();
         let is_structural = result.is_listed && merger.plan.target.loci[locus_index].is_structural();
         self.evidence.merge(&result.to_evidence(is_structural));
-        let is_uncounted = counts.has_uncounted_evidence() || (counts.exists() && !planned.adds_counts);
+        let is_uncounted = counts.has_uncounted_evidence()
+            || (counts.exists() && !planned.adds_counts)
+            || result.reasons.contains(Reason::WithheldCalls);
         self.uncounted_dataset_count += u32::from(is_uncounted);
         if is_uncounted && self.uncounted_datasets.len() < self.max_name_count {
             self.uncounted_datasets.push(dataset_index as u32);

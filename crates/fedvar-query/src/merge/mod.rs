@@ -258,8 +258,9 @@ impl<'a> Merger<'a> {
     /// If they have none of a column's values, the query is still answered if an unselected dataset has that column, or
     /// if it has a hit or a carrier with unknown values, which can be hidden ones.
     pub fn list_unknown_values(&self) -> Vec<(usize, usize)> {
-        let shows_carrier =
-            |evidence: &Evidence| evidence.counts.has_hit() || evidence.reasons.contains(Reason::UnknownValues);
+        let shows_carrier = |evidence: &Evidence| {
+            evidence.counts.has_hit() || !evidence.reasons.is_disjoint(Reason::UnknownValues | Reason::WithheldCalls)
+        };
         let accepts_lone_value = |column_index: usize| {
             self.plan.purpose == crate::plan::Purpose::Subquery
                 || self.plan.scope.unselected_columns.contains(self.plan.people.conditions[column_index].0.as_str())

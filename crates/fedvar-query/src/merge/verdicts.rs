@@ -7,13 +7,22 @@ use super::{Merger, VariantAnswer};
 use crate::plan::TargetForm;
 
 impl Merger<'_> {
+    /// The search of a region ends at the first carrier, whatever it has met until then.
+    fn has_ended_early(&self, dataset_index: usize) -> bool {
+        self.plan.echo.kind == QueryKind::Exists
+            && matches!(self.plan.target.form, TargetForm::Regions)
+            && self.get_totals(dataset_index).evidence.counts.has_carrier
+    }
+
+    pub fn has_withheld_calls(&self, dataset_index: usize) -> bool {
+        self.get_totals(dataset_index).evidence.reasons.contains(Reason::WithheldCalls)
+            && !self.has_ended_early(dataset_index)
+    }
+
     /// The hit of a dataset that adds no counts is uncounted evidence.
     pub fn get_hit_counts(&self, dataset_index: usize) -> HitCounts {
         let mut counts = self.get_totals(dataset_index).evidence.counts;
-        // The search of a region ends at the first carrier, whatever it has met until then.
-        if self.plan.echo.kind == QueryKind::Exists && matches!(self.plan.target.form, TargetForm::Regions) {
-            counts.has_uncounted_evidence &= !counts.has_carrier;
-        }
+        counts.has_uncounted_evidence &= !self.has_ended_early(dataset_index);
         match self.plan.datasets[dataset_index].adds_counts {
             true => counts,
             false => HitCounts { has_uncounted_evidence: counts.has_hit(), ..HitCounts::default() },
@@ -107,7 +116,7 @@ impl Merger<'_> {
         }
         // An entry with a hit can have further carriers, who may carry the other entries too.
         for variant in variants.iter().filter(|variant| variant.has_hit()) {
-            evidence.reasons |= variant.reasons & Reason::RelatedVariants;
+            evidence.reasons |= variant.reasons & (Reason::RelatedVariants | Reason::WithheldCalls);
             evidence.add_reason_if(variant.totals.carrier_count == 0, Reason::NoGenotypes);
         }
         evidence.add_reason_if(list_totals().any(|totals| totals.may_hide_carrier), Reason::Filtered);

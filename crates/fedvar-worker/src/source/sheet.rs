@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
-use fedvar_evaluate::SampleSet;
+use fedvar_evaluate::{Cohorts, SampleSet};
 use fedvar_formats::tables::{CoverageStrata, QueryableColumns, parse_sheet};
 use fedvar_genome::contig::ContigKey;
 use fedvar_people::{ColumnTypes, PeopleTable};
@@ -25,22 +25,27 @@ const MAX_INTERACTIVE_SHEET_SIZE: usize = 256 << 10;
 /// The queryable columns of a sheet, as the users with one `min_cohort_size` see them.
 pub(crate) struct SheetColumns {
     pub table: PeopleTable,
+    /// The classes, unless the users see the true values.
+    pub cohorts: Option<Arc<Cohorts>>,
     /// By class.
     bitmaps: Vec<Option<SampleSet>>,
 }
 
 impl SheetColumns {
-    fn new(table: PeopleTable, number_count: u32) -> Self {
+    fn new(table: PeopleTable, number_count: u32, min_cohort_size: u32) -> Self {
         let create_bitmap = |class_index| {
             let people = table.iter_people(class_index);
             (people.len() * MAX_BITMAP_COUNT >= number_count as usize).then(|| people.collect())
         };
-        Self { bitmaps: (0..table.count_classes()).map(create_bitmap).collect(), table }
+        let people_by_class = (0..table.count_classes()).map(|index| table.iter_people(index).collect());
+        let cohorts = (min_cohort_size > 1).then(|| Cohorts::new(people_by_class.collect(), min_cohort_size).into());
+        Self { bitmaps: (0..table.count_classes()).map(create_bitmap).collect(), cohorts, table }
     }
 
     fn memory_size(&self) -> usize {
         let bitmap_sizes = self.bitmaps.iter().flatten().map(|people| size_of_val(people.as_words()));
-        self.table.estimate_size() + size_of_val(&*self.bitmaps) + bitmap_sizes.sum::<usize>()
+        let cohorts_size = self.cohorts.as_deref().map_or(0, Cohorts::memory_size);
+        self.table.estimate_size() + cohorts_size + size_of_val(&*self.bitmaps) + bitmap_sizes.sum::<usize>()
     }
 
     pub fn collect_people(&self, class_indexes: &[usize]) -> SampleSet {
@@ -97,10 +102,11 @@ pub(crate) async fn get_sheet(
 }
 
 async fn load_view(access: &DatasetAccess, view: SheetView) -> Result<Arc<SheetColumns>, TaskError> {
-    let key = view.compute_key();
+    let (key, min_cohort_size) = (view.compute_key(), view.min_cohort_size);
     let load_sheet = |access: DatasetAccess| async move {
         let DatasetAccess { site, dataset } = &access;
-        let sheet = Arc::new(SheetColumns::new(read_table(&access, view).await?, dataset.definition.sample_count));
+        let table = read_table(&access, view).await?;
+        let sheet = Arc::new(SheetColumns::new(table, dataset.definition.sample_count, min_cohort_size));
         if !access.get_cache_ttl().is_zero() {
             site.worker.cache.insert_value(dataset, key, WorkClass::Batch, sheet.clone(), sheet.memory_size());
         }

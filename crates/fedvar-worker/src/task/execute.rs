@@ -80,7 +80,7 @@ async fn answer_task(
         return answer_groups(access, task, query_id, usage, groups).await;
     };
     let answer_both = async {
-        let undecided_group = Some(PeopleGroups::from_people(people));
+        let undecided_group = groups.as_ref().map(|groups| groups.replace_people(people));
         let undecided =
             answer_groups(access, &create_carrier_task(task), query_id, usage.clone(), undecided_group).await?;
         let mut output = answer_groups(access, task, query_id, usage, groups).await?;
@@ -122,7 +122,7 @@ async fn answer_groups(
     let execution = Execution { task, access, query_id, groups, usage };
     let PartAnswer { value: mut answer, mut max_left_shift } = execution.answer_target().await?;
     if let Some(unfiltered_task) = create_unfiltered_task(task, &answer) {
-        let groups = execution.groups.as_ref().map(|_| PeopleGroups::from_people(execution.list_people()));
+        let groups = execution.groups.as_ref().map(|groups| groups.replace_people(execution.list_people()));
         let second_execution =
             Execution { task: &unfiltered_task, groups, usage: execution.usage.clone(), ..execution };
         let unfiltered = Box::pin(second_execution.answer_target()).await?;
@@ -215,11 +215,12 @@ impl Execution<'_> {
     fn create_context(&self, contig_number: u32, people: Arc<ContigPeople>) -> TaskContext {
         let groups = match &self.groups {
             None => people.remaining_people.clone(),
-            Some(PeopleGroups { sets, .. }) => {
-                let groups = sets.iter().map(|(_, set)| Group::new(set.clone(), &people.strata));
+            Some(PeopleGroups { sets, cohorts, .. }) => {
+                let groups =
+                    sets.iter().map(|(_, set)| Group::new(set.clone(), &people.strata).with_cohorts(cohorts.clone()));
                 let groups: Arc<[_]> =
                     groups.map(|group| group.with_withdrawn(people.withdrawn_people.clone())).collect();
-                (groups.len() > 1 || !groups[0].is_everybody(&people.strata)).then_some(groups)
+                (groups.len() > 1 || cohorts.is_some() || !groups[0].is_everybody(&people.strata)).then_some(groups)
             }
         };
         TaskContext {
@@ -241,6 +242,7 @@ impl Execution<'_> {
         let operation = &self.task.operation;
         if !context.people.strata.is_refined
             || context.people.coverage.has_ploidies()
+            || context.create_evaluator().withholds_calls()
             || matches!(operation, Operation::Rows(_))
         {
             return Ok(None);

@@ -1,6 +1,8 @@
 //! Divides a dataset's people into the groups of a task, within a memory budget.
 
-use fedvar_evaluate::SampleSet;
+use std::sync::Arc;
+
+use fedvar_evaluate::{Cohorts, SampleSet};
 use fedvar_people::Truth;
 use fedvar_protocol::task::{
     DataFailure, GroupValues, MAX_ENTRY_GROUP_COUNT, MAX_GROUP_PERSON_COUNT, Operation, SizeFailure, Task, TaskError,
@@ -30,11 +32,14 @@ pub(super) struct PeopleGroups {
     /// See [`fedvar_protocol::task::TaskOutput::unknown_value_indexes`].
     pub unknown_value_indexes: Vec<Vec<usize>>,
     pub memory: Option<MemoryPermit>,
+    /// Set if the task tells some classes of a generalized sheet from others.
+    pub cohorts: Option<Arc<Cohorts>>,
 }
 
 impl PeopleGroups {
-    pub fn from_people(people: SampleSet) -> Self {
-        Self { sets: vec![(Vec::new(), people)], ..Self::default() }
+    /// Returns one group of `people`, for a further evaluation of the same task.
+    pub fn replace_people(&self, people: SampleSet) -> Self {
+        Self { sets: vec![(Vec::new(), people)], cohorts: self.cohorts.clone(), ..Self::default() }
     }
 }
 
@@ -79,6 +84,7 @@ pub(super) async fn divide_people(
             .extend(classes_by_values.into_iter().map(|(values, indexes)| (values, sheet.collect_people(&indexes))));
     }
     groups.undecided_people = sheet.collect_people(&list_classes(Truth::Unknown));
+    groups.cohorts = sheet.cohorts.clone().filter(|_| groups.sets.len() > 1 || !truths.iter().all_equal());
     Ok(Some(groups))
 }
 

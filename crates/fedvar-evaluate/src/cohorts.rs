@@ -1,0 +1,101 @@
+//! The classes of a sample sheet, and the people whose genotypes their counts would isolate at one variant.
+
+use std::cmp::Reverse;
+
+use crate::sample_set::SampleSet;
+
+const NO_COHORT: u32 = u32::MAX;
+
+/// Disjoint sets of people. Each selection and each group of a query is a union of them.
+///
+/// A cohort is *isolated* at a variant if it has genotyped people there, but fewer than `min_genotyped_count`.
+#[derive(Debug)]
+pub struct Cohorts {
+    /// More than half of `min_cohort_size`, so that a few missing calls leave the smallest cohort its counts.
+    min_genotyped_count: usize,
+    /// From the largest cohort to the smallest.
+    people_by_cohort: Vec<Vec<u32>>,
+    /// By person number, an index into `people_by_cohort`, or [`NO_COHORT`].
+    cohort_indexes: Vec<u32>,
+}
+
+impl Cohorts {
+    /// Every worker must pass the cohorts and their people in the same order.
+    pub fn new(mut people_by_cohort: Vec<Vec<u32>>, min_cohort_size: u32) -> Self {
+        people_by_cohort.sort_by_key(|people| Reverse(people.len()));
+        let number_count = people_by_cohort.iter().flatten().max().map_or(0, |&person| person as usize + 1);
+        let mut cohort_indexes = vec![NO_COHORT; number_count];
+        for (index, people) in (0..).zip(&people_by_cohort) {
+            people.iter().for_each(|&person| cohort_indexes[person as usize] = index);
+        }
+        Self { min_genotyped_count: min_cohort_size as usize / 2 + 1, people_by_cohort, cohort_indexes }
+    }
+
+    pub fn memory_size(&self) -> usize {
+        size_of_val(&*self.people_by_cohort) + 2 * size_of_val(&*self.cohort_indexes)
+    }
+
+    /// Returns the people whose calls are withheld at a variant: the `genotyped_people` of the isolated cohorts.
+    ///
+    /// The count of everybody minus those of all cohorts is theirs, so people of another cohort join them if they are
+    /// too few. If none of them is among `carriers`, that difference shows all their calls, and nobody is returned.
+    pub(crate) fn select_withheld_people(&self, genotyped_people: &SampleSet, carriers: &SampleSet) -> Vec<u32> {
+        let min_count = self.min_genotyped_count;
+        let iter_genotyped = |index: usize| {
+            self.people_by_cohort[index].iter().copied().filter(|&person| genotyped_people.contains(person))
+        };
+        let count_genotyped = |index: usize| iter_genotyped(index).take(min_count).count();
+        let is_isolated = |index: usize| (1..min_count).contains(&count_genotyped(index));
+        let cohort_count = self.people_by_cohort.len();
+        let donor_index = (0..cohort_count).find(|&index| count_genotyped(index) == min_count);
+        let donors = Vec::from_iter(donor_index.into_iter().flat_map(iter_genotyped).take(2 * min_count - 1));
+        // Most variants have fewer carriers than a detailed sheet has cohorts.
+        if carriers.count_samples() < cohort_count as u64 {
+            let mut may_withhold_carrier = donors.iter().any(|&person| carriers.contains(person));
+            carriers.as_members().for_each(|person| {
+                let index = self.cohort_indexes.get(person as usize).filter(|&&index| index != NO_COHORT);
+                may_withhold_carrier |= index.is_some_and(|&index| is_isolated(index as usize));
+            });
+            if !may_withhold_carrier {
+                return Vec::new();
+            }
+        }
+        let mut people = Vec::from_iter((0..cohort_count).filter(|&index| is_isolated(index)).flat_map(iter_genotyped));
+        if (1..min_count).contains(&people.len()) {
+            let missing_count = min_count - people.len();
+            let leaves_enough = donors.len() >= min_count + missing_count;
+            people.extend(&donors[..if leaves_enough { missing_count } else { donors.len() }]);
+        }
+        if people.iter().any(|&person| carriers.contains(person)) { people } else { Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_people(genotyped_people: &[u32], carriers: &[u32]) -> Vec<u32> {
+        let cohorts = Cohorts::new(vec![(0..5).collect(), (5..10).collect(), (10..20).collect()], 5);
+        let [genotyped_people, carriers] =
+            [genotyped_people, carriers].map(|people| SampleSet::from_iter(people.iter().copied()));
+        cohorts.select_withheld_people(&genotyped_people, &carriers)
+    }
+
+    #[test]
+    fn cohort_with_most_of_its_calls_is_not_withheld() {
+        assert!(select_people(&[0, 1, 2, 10, 11, 12], &[0, 10]).is_empty());
+    }
+
+    #[test]
+    fn donors_complete_the_withheld_people_and_leave_no_isolated_cohort() {
+        assert_eq!(select_people(&[0, 11, 12, 13, 14, 15], &[0]), [0, 11, 12]);
+        assert_eq!(select_people(&[0, 11, 12, 13, 14], &[0]), [0, 11, 12, 13, 14]);
+        assert_eq!(select_people(&[0, 5, 6, 11, 12, 13], &[0]), [0, 5, 6]);
+    }
+
+    #[test]
+    fn carrier_among_the_donors_is_withheld_like_the_isolated_person() {
+        assert_eq!(select_people(&[0, 11, 12, 13, 14, 15], &[12]), [0, 11, 12]);
+        assert!(select_people(&[0, 11, 12, 13, 14, 15], &[13]).is_empty());
+    }
+}

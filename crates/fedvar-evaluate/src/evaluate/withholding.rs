@@ -1,0 +1,230 @@
+//! Withholds the calls that the counts of [`Cohorts`] would isolate, before any row is evaluated.
+//!
+//! Who is withheld depends on the variant and the cohorts, and not on the query's people or target. So no difference of
+//! two answers has fewer genotypes than one answer. See `journal/bugs/privacy-103-group-of-one-covered-person.md`.
+
+use std::borrow::Cow;
+
+use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::variant_type::TypeSet;
+
+use super::Evaluator;
+use crate::baseline::find_counted_bases;
+use crate::block::{Block, CallabilityCursor, CallabilitySets, ClassMembers, Detail, Row, WithheldRow};
+use crate::call::Call;
+use crate::callability::Callability;
+use crate::cohorts::Cohorts;
+use crate::counts::VariantCounts;
+use crate::coverage::VariantCoverage;
+use crate::key::RowKey;
+use crate::sample_set::{Members, SampleSet, SetDecoder};
+use crate::{EvaluateError, MAX_COUNTED_BASE_COUNT};
+
+/// Blocks in which no call is isolated.
+pub(super) struct VisibleBlocks<'b> {
+    pub blocks: Cow<'b, [Block]>,
+    /// One of the query's people has a withheld call.
+    pub has_withheld_call: bool,
+}
+
+/// What the counts of a variant show of one person.
+#[derive(Clone, Copy)]
+struct Disclosure {
+    /// False for a call off target, because the others of the cohort could have had one too.
+    is_genotyped: bool,
+    is_haploid: bool,
+    may_be_carrier: bool,
+}
+
+impl Disclosure {
+    /// It does not depend on `pass_only`, with which `filtered_carrier_count` still has the failing calls.
+    fn new(call: &Call, callability: Callability, coverage: VariantCoverage, is_possible_row: bool) -> Self {
+        let (mut counts, coverage) =
+            (VariantCounts::default(), VariantCoverage { has_only_carriers: false, ..coverage });
+        counts.add_people(1, (call, callability), coverage, false);
+        let genotype = call.get_genotype(false);
+        let may_be_carrier = call.get_quality(false).is_some()
+            || call.has_line_without_genotype(false)
+            || is_possible_row && genotype.is_some();
+        let profiles = call.get_called_profiles(false);
+        let is_on_target = coverage.is_covered || profiles == 0 || profiles & coverage.on_target_profiles != 0;
+        let is_whole = genotype.is_none_or(|genotype| !genotype.is_half_call && !genotype.has_unknown_zygosity());
+        let is_genotyped = (counts.has_genotypes() || may_be_carrier) && is_on_target;
+        Self { is_genotyped, is_haploid: is_genotyped && is_whole && counts.allele_number == 1, may_be_carrier }
+    }
+}
+
+/// The people with each field of a [`Disclosure`]. The carriers are genotyped.
+#[derive(Default)]
+struct DisclosedPeople {
+    genotyped_people: SampleSet,
+    haploid_people: SampleSet,
+    carriers: SampleSet,
+}
+
+impl DisclosedPeople {
+    fn add_people(&mut self, people: Members<'_>, Disclosure { is_genotyped, is_haploid, may_be_carrier }: Disclosure) {
+        for (set, is_member) in [
+            (&mut self.genotyped_people, is_genotyped),
+            (&mut self.haploid_people, is_haploid),
+            (&mut self.carriers, is_genotyped && may_be_carrier),
+        ] {
+            if is_member {
+                set.insert_members(people);
+            }
+        }
+    }
+}
+
+/// Examines the ascending rows of one block.
+struct RowExaminer<'a> {
+    evaluator: &'a Evaluator<'a>,
+    cohorts: &'a Cohorts,
+    block: &'a Block,
+    /// The last base whose callability can count.
+    end: u64,
+    /// A row of a joint file has everybody, and needs none.
+    cursor: Option<CallabilityCursor<'a>>,
+    decoder: SetDecoder,
+}
+
+impl RowExaminer<'_> {
+    /// Returns [`WithheldRow::people`].
+    fn select_withheld_people(&mut self, row: &Row<'_>) -> Result<Vec<(u32, Callability)>, EvaluateError> {
+        let (Evaluator { strata, coverage, contig, .. }, is_possible) = (*self.evaluator, row.key.is_possible());
+        if is_possible && row.key.get_possible_interval(false).is_none() {
+            return Ok(Vec::new());
+        }
+        let mut may_have_carrier = is_possible;
+        row.visit_classes(|class, _| {
+            may_have_carrier |= class.call.get_quality(false).is_some() || class.call.has_line_without_genotype(false);
+            Ok(())
+        })?;
+        if !may_have_carrier {
+            return Ok(Vec::new());
+        }
+        let types = row.key.parse_possible().map_or_else(|| row.key.classify(), |key| key.possible.types);
+        let cover_variant = |stratum| coverage.cover_variant(stratum, row.key.get_certain_interval(), types);
+        let (mut people, mut other_people) = (DisclosedPeople::default(), strata.select_people(|_| true));
+        row.visit_members(Detail::Calls, strata.number_count(), &mut self.decoder, |class, _, members| {
+            let remainder;
+            let members = match members {
+                ClassMembers::Known(members) => members,
+                ClassMembers::Remainder => {
+                    remainder = strata.select_people(|stratum| stratum == class.stratum).intersect(&other_people);
+                    remainder.as_members()
+                }
+                ClassMembers::Unknown(_) => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
+            };
+            let coverage = cover_variant(class.stratum);
+            people.add_people(members, Disclosure::new(&class.call, class.callability, coverage, is_possible));
+            other_people.remove_members(members);
+            Ok(())
+        })?;
+        let callabilities = (!other_people.is_empty()).then(|| self.partition_people(&row.key, types)).transpose()?;
+        if let Some(callabilities) = &callabilities {
+            let coverages = Vec::from_iter((0..strata.person_counts().len() as u32).map(cover_variant));
+            for (callability, set) in callabilities.iter_sets() {
+                let (set, call) = (set.intersect(&other_people), Call::default());
+                let disclose = |stratum: u32| Disclosure::new(&call, *callability, coverages[stratum as usize], false);
+                let select_people = |is_selected: fn(Disclosure) -> bool| {
+                    strata.select_people(|stratum| is_selected(disclose(stratum))).intersect(&set)
+                };
+                people.genotyped_people.insert_all(&select_people(|disclosure| disclosure.is_genotyped));
+                people.haploid_people.insert_all(&select_people(|disclosure| disclosure.is_haploid));
+            }
+        }
+        let DisclosedPeople { mut genotyped_people, mut haploid_people, carriers } = people;
+        if let Some(withdrawn) = self.evaluator.groups.and_then(|groups| groups.first()?.withdrawn.as_deref()) {
+            haploid_people.remove_all(&withdrawn.people);
+        }
+        let mut withheld_people = Vec::new();
+        // `hemizygous_count` tells the males from the others. If only carriers are haploid, so is anybody who carries.
+        if contig.as_str() == "X" && haploid_people.intersect(&carriers) != haploid_people {
+            genotyped_people.remove_all(&haploid_people);
+            withheld_people = self.cohorts.select_withheld_people(&haploid_people, &carriers);
+        }
+        withheld_people.extend(self.cohorts.select_withheld_people(&genotyped_people, &carriers));
+        let find_callability =
+            |person| callabilities.as_ref().map_or(Callability::NONE, |sets| sets.find_callability(person));
+        Ok(withheld_people.into_iter().map(|person| (person, find_callability(person))).collect())
+    }
+
+    /// A repeated row has the callability of the block's first base.
+    fn partition_people(&mut self, key: &RowKey<'_>, types: TypeSet) -> Result<CallabilitySets, EvaluateError> {
+        let cursor = match &mut self.cursor {
+            Some(cursor) => cursor,
+            cursor => {
+                cursor.insert(CallabilityCursor::new(self.block, self.end, self.evaluator.strata.number_count())?)
+            }
+        };
+        let position = key.span.start.max(self.block.interval.start);
+        let bases = match key.is_possible() {
+            true => Interval::new(position, position),
+            false => find_counted_bases(key, types, self.evaluator.coverage.has_version_4_blocks),
+        };
+        cursor.partition_people(position, Interval::new(bases.start.max(position), bases.end.max(position)))
+    }
+}
+
+impl Evaluator<'_> {
+    /// Returns whether calls are withheld, which only the rows can tell.
+    #[inline]
+    pub fn withholds_calls(&self) -> bool {
+        self.find_cohorts().is_some()
+    }
+
+    #[inline]
+    fn find_cohorts(&self) -> Option<&Cohorts> {
+        self.groups?.first()?.cohorts.as_deref()
+    }
+
+    /// Withholds calls in the rows that overlap the sorted, disjoint `intervals`, and whose key `is_selected`.
+    #[inline]
+    pub(super) fn withhold_calls<'b>(
+        &self,
+        blocks: &'b [Block],
+        intervals: &[Interval],
+        is_selected: &dyn Fn(&RowKey<'_>) -> bool,
+    ) -> Result<VisibleBlocks<'b>, EvaluateError> {
+        let mut visible = VisibleBlocks { blocks: blocks.into(), has_withheld_call: false };
+        let (Some(cohorts), Some(last_interval)) = (self.find_cohorts(), intervals.last()) else { return Ok(visible) };
+        let end = last_interval.end.saturating_add(MAX_COUNTED_BASE_COUNT);
+        for (block_index, block) in blocks.iter().enumerate() {
+            if !overlaps_any(intervals, block.interval.extend_right(super::BASELINE_MARGIN)) {
+                continue;
+            }
+            let decoder = SetDecoder::default();
+            let mut examiner = RowExaminer { evaluator: self, cohorts, block, end, cursor: None, decoder };
+            let (mut reader, mut withheld_rows) = (block.read_rows()?, Vec::new());
+            for row_index in 0.. {
+                let Some(row) = reader.read_row()?.filter(|row| row.key.span.start <= last_interval.end) else { break };
+                if overlaps_any(intervals, row.key.get_certain_interval()) && is_selected(&row.key) {
+                    let people = examiner.select_withheld_people(&row)?;
+                    visible.has_withheld_call |= people.iter().any(|entry| self.counts_person(entry.0));
+                    withheld_rows.extend((!people.is_empty()).then_some(WithheldRow { row_index, people }));
+                }
+            }
+            if !withheld_rows.is_empty() {
+                visible.blocks.to_mut()[block_index] = block.withhold_calls(&withheld_rows, self.strata)?;
+            }
+        }
+        Ok(visible)
+    }
+
+    fn counts_person(&self, person: u32) -> bool {
+        self.list_groups().any(|group| group.is_none_or(|group| group.contains(person)))
+    }
+
+    /// Returns those of the query's people whose call of `row` is withheld. Each of them may be a carrier.
+    #[inline]
+    pub(super) fn list_withheld_people(&self, row: &Row<'_>) -> Result<Vec<u32>, EvaluateError> {
+        let mut people = Vec::new();
+        if self.withholds_calls() && row.has_facts()? {
+            row.visit_people(self.strata, &mut SetDecoder::default(), |person, class| {
+                people.extend((class.call.is_withheld() && self.counts_person(person.0)).then_some(person.0));
+            })?;
+        }
+        Ok(people)
+    }
+}
