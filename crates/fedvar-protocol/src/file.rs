@@ -62,108 +62,82 @@ pub enum RecordLayout {
     },
 }
 
-/// The INFO and FORMAT keys that decoding reads. A [`RecordLayout`] is stored in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FieldKey {
-    Genotype,
-    End,
-    Length,
-    AlleleCount,
-    Type,
-    EndContig,
-    CopyNumber,
-    LocalGenotype,
-    LocalAlleles,
-    GenotypeQuality,
-    Depth,
-    MinDepth,
-    AlleleNumber,
-    BlockLength,
-    /// Hail's list of local alleles, which starts with REF.
-    LocalAllelesWithReference,
-    /// TRGT's name of a tandem repeat.
-    RepeatId,
-    MateEnd,
-    MatePosition,
-    /// ExpansionHunter's name of a tandem repeat.
-    ExpansionId,
-    /// Not read. Stored layouts have an entry for it.
-    MateId,
-    AlleleDepths,
-    GenotypeProbabilities,
-    ImputedDosage,
-    PositionConfidence,
-    EndConfidence,
-    /// Delly's and Manta's lengths of an insertion.
-    InsertionLength,
-    AssembledInsertionLength,
-    /// GATK-SV's parts of a complex variant, and the origin of its inserted bases.
-    ComplexIntervals,
-    Source,
-    LocalAlleleDepths,
-    PhaseSet,
-    /// GATK's quality of a reference call, and Strelka's quality of any call.
-    ReferenceGenotypeQuality,
-    EmpiricalGenotypeQuality,
-    /// Strelka's depth at an indel.
-    IndelDepth,
-    /// The reads that support a structural variant, as Delly, Sniffles and Manta name them.
-    VariantPairs,
-    VariantJunctionReads,
-    PairedReads,
-    SplitReads,
-    /// SVTyper's reads of the ALT.
-    AlternateObservations,
-    /// These three are not read. They are known to count no reads.
-    SampleFilter,
-    PhredLikelihoods,
-    Likelihoods,
+/// Declares each key once, with its name and its column. A FORMAT key can also be read from INFO.
+macro_rules! declare_field_keys {
+    ($($(#[$attribute:meta])* $key:ident: $name:literal in $column:ident,)*) => {
+        /// The INFO and FORMAT keys that decoding reads. A [`RecordLayout`] is stored in this order.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum FieldKey {
+            $($(#[$attribute])* $key,)*
+        }
+
+        const FIELD_NAMES: [&str; [$($name),*].len()] = [$($name),*];
+
+        impl FieldKey {
+            #[inline]
+            pub fn iter_format_keys() -> impl Iterator<Item = Self> {
+                [$((stringify!($column) == "FORMAT").then_some(Self::$key)),*].into_iter().flatten()
+            }
+        }
+    };
 }
 
-const FIELD_NAMES: [&str; 42] = [
-    "GT",
-    "END",
-    "SVLEN",
-    "AC",
-    "SVTYPE",
-    "CHR2",
-    "CN",
-    "LGT",
-    "LAA",
-    "GQ",
-    "DP",
-    "MIN_DP",
-    "AN",
-    "LEN",
-    "LA",
-    "TRID",
-    "END2",
-    "POS2",
-    "REPID",
-    "MATEID",
-    "AD",
-    "GP",
-    "DS",
-    "CIPOS",
-    "CIEND",
-    "INSLEN",
-    "SVINSLEN",
-    "CPX_INTERVALS",
-    "SOURCE",
-    "LAD",
-    "PS",
-    "RGQ",
-    "GQX",
-    "DPI",
-    "DV",
-    "RV",
-    "PR",
-    "SR",
-    "AO",
-    "FT",
-    "PL",
-    "GL",
-];
+declare_field_keys! {
+    Genotype: "GT" in FORMAT,
+    End: "END" in INFO,
+    Length: "SVLEN" in INFO,
+    AlleleCount: "AC" in INFO,
+    Type: "SVTYPE" in INFO,
+    EndContig: "CHR2" in INFO,
+    CopyNumber: "CN" in FORMAT,
+    LocalGenotype: "LGT" in FORMAT,
+    LocalAlleles: "LAA" in FORMAT,
+    GenotypeQuality: "GQ" in FORMAT,
+    Depth: "DP" in FORMAT,
+    MinDepth: "MIN_DP" in FORMAT,
+    AlleleNumber: "AN" in INFO,
+    BlockLength: "LEN" in FORMAT,
+    /// Hail's list of local alleles, which starts with REF.
+    LocalAllelesWithReference: "LA" in FORMAT,
+    /// TRGT's name of a tandem repeat.
+    RepeatId: "TRID" in INFO,
+    MateEnd: "END2" in INFO,
+    MatePosition: "POS2" in INFO,
+    /// ExpansionHunter's name of a tandem repeat.
+    ExpansionId: "REPID" in INFO,
+    /// Not read. Stored layouts have an entry for it.
+    MateId: "MATEID" in INFO,
+    AlleleDepths: "AD" in FORMAT,
+    GenotypeProbabilities: "GP" in FORMAT,
+    ImputedDosage: "DS" in FORMAT,
+    PositionConfidence: "CIPOS" in INFO,
+    EndConfidence: "CIEND" in INFO,
+    /// Delly's and Manta's lengths of an insertion.
+    InsertionLength: "INSLEN" in INFO,
+    AssembledInsertionLength: "SVINSLEN" in INFO,
+    /// GATK-SV's parts of a complex variant, and the origin of its inserted bases.
+    ComplexIntervals: "CPX_INTERVALS" in INFO,
+    Source: "SOURCE" in INFO,
+    LocalAlleleDepths: "LAD" in FORMAT,
+    PhaseSet: "PS" in FORMAT,
+    /// GATK's quality of a reference call, and Strelka's quality of any call.
+    ReferenceGenotypeQuality: "RGQ" in FORMAT,
+    EmpiricalGenotypeQuality: "GQX" in FORMAT,
+    /// Strelka's depth at an indel.
+    IndelDepth: "DPI" in FORMAT,
+    /// The reads that support a structural variant, as Delly, Sniffles and Manta name them.
+    VariantPairs: "DV" in FORMAT,
+    VariantJunctionReads: "RV" in FORMAT,
+    PairedReads: "PR" in FORMAT,
+    SplitReads: "SR" in FORMAT,
+    /// SVTyper's reads of the ALT.
+    AlternateObservations: "AO" in FORMAT,
+    /// These three are not read. They are known to count no reads.
+    SampleFilter: "FT" in FORMAT,
+    PhredLikelihoods: "PL" in FORMAT,
+    Likelihoods: "GL" in FORMAT,
+}
+
 /// In a BCF layout, the keys that start with [`SUBSET_COUNT_PREFIX`] are the `other_keys` from this index on.
 const FIRST_SUBSET_COUNT_INDEX: usize = 64;
 /// The start of an INFO key that counts the alleles of some people, such as gnomAD's `AC_joint`.

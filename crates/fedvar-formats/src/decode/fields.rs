@@ -116,38 +116,6 @@ pub(super) trait SampleColumn {
     }
 }
 
-/// The FORMAT keys that decoding reads.
-const FORMAT_KEYS: [FieldKey; 25] = {
-    use FieldKey::*;
-    [
-        Genotype,
-        CopyNumber,
-        LocalGenotype,
-        LocalAlleles,
-        GenotypeQuality,
-        Depth,
-        MinDepth,
-        BlockLength,
-        LocalAllelesWithReference,
-        AlleleDepths,
-        GenotypeProbabilities,
-        ImputedDosage,
-        LocalAlleleDepths,
-        PhaseSet,
-        ReferenceGenotypeQuality,
-        EmpiricalGenotypeQuality,
-        IndelDepth,
-        VariantPairs,
-        VariantJunctionReads,
-        PairedReads,
-        SplitReads,
-        AlternateObservations,
-        SampleFilter,
-        PhredLikelihoods,
-        Likelihoods,
-    ]
-};
-
 /// The index of each FORMAT key among the fields of a record. Consecutive records usually share it.
 #[derive(Clone)]
 pub(super) struct FormatKeys {
@@ -167,7 +135,7 @@ impl Default for FormatKeys {
 impl FormatKeys {
     pub fn new(field_count: usize, find_index: impl Fn(FieldKey) -> Option<usize>) -> Self {
         let mut keys = Self::default();
-        for (key, index) in FORMAT_KEYS.into_iter().filter_map(|key| Some((key, find_index(key)?))) {
+        for (key, index) in FieldKey::iter_format_keys().filter_map(|key| Some((key, find_index(key)?))) {
             keys.indexes[key as usize] = index as u32;
             keys.mask |= 1 << key as u32;
         }
