@@ -14,5 +14,5 @@
 
 ## After an upgrade
 
-`test_upgrade_removes_the_markers_that_0_4_stored` plants the markers under a build of 0.4, and runs only with `FEDVAR_RELEASED_BINARY`. 0.4 had the six positions in its backup. It also had the six sample names
+`test_upgrade_removes_the_markers_that_0_4_stored` starts from an archive of a cluster in which 0.4 stored the markers. 0.4 had the six positions in its backup. It also had the six sample names
 in its ledger and its log, and the paths in its log. After the upgrade, no store, new log, new backup or response had any. The old logs stay, so the changelog now tells operators to delete them.
