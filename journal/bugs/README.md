@@ -172,6 +172,9 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [files-117-pointer-set-back](files-117-pointer-set-back.md): An overlapping run set `latest` back
 - [files-118-wrong-reference-without-alt](files-118-wrong-reference-without-alt.md): A line with a wrong REF and no ALT was a witness
 - [files-119-genotype-without-alt](files-119-genotype-without-alt.md): `1/1` with the ALT `.` was a reference call
+- [files-120-outdated-summary-was-up-to-date](files-120-outdated-summary-was-up-to-date.md): `summarize` called a summary up to date that the service took for outdated
+- [files-121-check-ignored-the-sheet](files-121-check-ignored-the-sheet.md): `summarize --check` ignored `--samples`
+- [files-122-second-writer-of-a-bucket](files-122-second-writer-of-a-bucket.md): A slow upload replaced another writer's version
 - [flaky-gap-of-an-open-epoch](flaky-gap-of-an-open-epoch.md): The test of a query without a copy depended on two races
 - [flaky-late-plan-loses-a-complete-site](flaky-late-plan-loses-a-complete-site.md): A new plan just before the deadline lost a healthy site
 - [flaky-outage-before-the-breaker-opens](flaky-outage-before-the-breaker-opens.md): A query with `timeout_s` gave a site up after 3.2 s of errors
@@ -420,6 +423,8 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [privacy-110-denials-kept-stale-answers](privacy-110-denials-kept-stale-answers.md): Stale answers went on after a member denied access
 - [privacy-111-foreign-tokens](privacy-111-foreign-tokens.md): Another network's token could list records, and a logout token was a bearer token
 - [privacy-112-low-disk-rejects-withdrawal](privacy-112-low-disk-rejects-withdrawal.md): One coordinator with a low disk rejected a withdrawal
+- [privacy-113-withdrawn-name-in-another-dataset](privacy-113-withdrawn-name-in-another-dataset.md): A withdrawn person was accepted in another dataset of the site
+- [privacy-114-owners-in-a-summary](privacy-114-owners-in-a-summary.md): The withdrawn owner of a sites-only file came back in a summary
 - [simulation-empty-majority](simulation-empty-majority.md): The simulation required recovery with two empty voters
 - [targets-101-unknown-effect-absent](targets-101-unknown-effect-absent.md): A protein target was "absent" beside a variant whose effect is unknown
 - [targets-102-coding-bases-left-out](targets-102-coding-bases-left-out.md): Coding bases were left out of `lof`

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.federation import format_snv
-from support.known_bugs import check_promise
+from support.recoveries import begin_recovery
 from support.sample_data import write_reference
 
 
@@ -40,6 +40,21 @@ def test_one_shared_name_is_refused_unless_it_is_generic(federation):
     assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == 8
     process = federation.add_dataset(write_cohort(federation, "panel", ["LAB-20393", *generic_names]))
     assert "exomes has the names of 6" in process.stderr
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+def test_shared_name_is_refused_after_a_restore(federation, is_summary):
+    source = [write_cohort(federation, "exomes", ["LAB-20391", "LAB-20392"])]
+    if is_summary:
+        federation.run_command("summarize", "--manifest", federation.write_table("files.tsv", *source), "--output", "s")
+        source = ["--summary", "s"]
+    federation.add_dataset(*source, dataset_id="exomes")
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        process = restored.add_dataset(write_cohort(federation, "genomes", ["LAB-20391"]), check=False)
+        assert 'a name that is in dataset "exomes"' in process.stderr
+        restored.add_dataset(write_cohort(federation, "others", ["LAB-20393"]))
+        restored.add_dataset(*source, dataset_id="exomes")
 
 
 def test_only_one_of_concurrent_registrations_of_a_cohort_is_accepted(federation):
@@ -95,11 +110,3 @@ def test_dry_run_counts_a_small_summarized_file_without_reading_it(federation):
     body = {"site": "a", "assembly": "GRCh38", "files": [{"path": name, "summary_path": f"{name}.fvs"}]}
     assert federation.service.administer("POST", "/v1/datasets/lab/estimate", body)["byte_count"] == size
     assert federation.get_counters()["byte_count"] - earlier_count < size / 2
-
-
-@pytest.mark.known_bug("files-109", "a few people who are in two datasets of a site count twice")
-def test_few_people_in_two_datasets_count_once(federation):
-    for name in ("exomes", "genomes"):
-        federation.add_dataset(write_cohort(federation, name, ["P1", "P2"]), dataset_id=name)
-    carrier_count = federation.get_result(variant="chr1:100:A:G")["carrier_count"]
-    check_promise(carrier_count == 2, carrier_count)

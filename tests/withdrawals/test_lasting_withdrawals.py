@@ -141,6 +141,58 @@ def test_removal_of_a_dataset_forgets_no_withdrawal(federation, dataset_id):
         assert get_verdict(federation) == expected_verdict
 
 
+def test_other_dataset_of_the_site_needs_consent_for_a_withdrawn_name(federation):
+    paths = [federation.write_vcf(name, "LAB-20391", [format_snv(200)]) for name in ("exome", "genome")]
+    write_sheet(federation, "LAB-20391 yes")
+    federation.add_dataset(paths[0], federation.write_vcf("P1", "P1", [format_snv(100)]), "--samples", "samples.tsv")
+    for options in [[], ["--allow-shared-names"]]:
+        refusal = federation.add_dataset(paths[1], *options, dataset_id="genomes", check=False)
+        assert "withdrew from dataset lab (count: 1" in refusal.stderr
+    federation.add_dataset(paths[1], "--samples", "samples.tsv", dataset_id="genomes")
+    assert get_verdict(federation) == "absent"
+
+
+def summarize_owned_file(federation):
+    """P2 owns a sites-only file. The summary has no withdrawal."""
+    federation.write_vcf("P1", "P1", [format_snv(100)])
+    federation.write_vcf("sites", "", ["chr1 200 . A G . PASS ."])
+    federation.write_table("files.tsv", "path person", "P1.vcf.gz ", "sites.vcf.gz P2")
+    summarize_files(federation)
+    write_sheet(federation, "P2 yes")
+
+
+def test_summary_does_not_add_the_withdrawn_owner_of_a_removed_dataset(federation):
+    summarize_owned_file(federation)
+    federation.add_dataset("--manifest", "files.tsv", "--samples", "samples.tsv")
+    federation.run_command("dataset", "remove", "lab")
+    assert "withdrew from the removed dataset" in federation.add_dataset("--summary", "summary", check=False).stderr
+
+
+def test_restore_does_not_reinstate_the_withdrawn_owner_in_a_summary(federation):
+    summarize_owned_file(federation)
+    arguments = ["--summary", "summary", "--samples", "samples.tsv"]
+    federation.add_dataset(*arguments[:2])
+    assert federation.is_refused(*arguments)
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        wait_until(lambda: restored.run_query(variant=VARIANT)["state"] == "complete")
+        for row, expected_verdict in [("P1 no", "inconclusive"), ("P2 ", "inconclusive"), ("P2 no", "present")]:
+            write_sheet(federation, row)
+            assert restored.is_refused(*arguments) == (expected_verdict != "present")
+            assert get_verdict(restored) == expected_verdict
+
+
+def test_check_reports_a_withdrawal_that_the_summary_lacks(federation):
+    federation.write_table("files.tsv", register_cohort(federation, "P2 no"))
+    summarize_files(federation)
+    for row in ("P2 yes", "P2 no"):
+        summarize_files(federation, "--check", "--samples", "samples.tsv")
+        write_sheet(federation, row)
+        process = summarize_files(federation, "--check", "--samples", "samples.tsv", check=False)
+        assert process.returncode == 1 and "withdraws or reinstates 1 people" in process.stderr
+        summarize_files(federation, "--samples", "samples.tsv")
+
+
 def test_rebuild_without_the_newest_version_needs_the_sheet(federation):
     federation.write_table("files.tsv", register_cohort(federation, "P2 yes"))
     summarize_files(federation)

@@ -157,6 +157,20 @@ pub struct Dataset {
     /// By another dataset of the site, how many of the people whom this registration added have a name in it.
     #[serde(default)]
     pub shared_person_counts: BTreeMap<Name, u32>,
+    #[serde(default)]
+    pub name_comparison: NameComparison,
+}
+
+/// How the names of a dataset's people were compared with those in the other datasets of its site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NameComparison {
+    /// Version 0.4 or an earlier one has registered it.
+    #[default]
+    Pending,
+    /// The service has set [`Dataset::shared_person_counts`]. The next registration takes everybody as added.
+    Reported,
+    /// A registration has refused the shared names, or its request has allowed them.
+    Enforced,
 }
 
 impl Dataset {

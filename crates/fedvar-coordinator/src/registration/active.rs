@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 
 use super::readers::SiteReaders;
 use super::record::RegistrationRecord;
+use crate::catalog::resolve_site;
 use crate::error::ApiResult;
 use crate::state::Coordinator;
 
@@ -39,7 +40,8 @@ impl ActiveRegistration {
         let files = catalog.dataset_files[id].clone();
         let mut description = None;
         if files.person_directory.as_ref().is_none_or(|directory| directory.is_incomplete) {
-            description = read_description(state, catalog, &dataset, &files).await;
+            let readers = SiteReaders::new(state, resolve_site(catalog, &dataset.site)?);
+            description = read_description(&readers, &files).await.unwrap_or_default();
         }
         let decode_people = move || {
             let mut record = RegistrationRecord::decode(&files.registration_record);
@@ -50,20 +52,21 @@ impl ActiveRegistration {
     }
 }
 
-/// Returns `None` if the dataset has no summary, or its registered version is unreadable.
-async fn read_description(
-    state: &Coordinator,
-    catalog: &Catalog,
-    dataset: &Dataset,
+/// Returns `None` if the dataset has no summary, or its registered version is gone or invalid.
+pub async fn read_description(
+    readers: &SiteReaders<'_>,
     files: &DatasetFiles,
-) -> Option<DatasetDescription> {
-    let pin = files.summary.as_ref()?;
-    let request = InspectSummary { site: dataset.site.clone(), path: pin.object.path.clone(), previous: None };
-    let summary = SiteReaders::new(state, catalog.sites.get(&dataset.site)?).call_with_retries(&request).await.ok()?;
-    match SummaryDescription::decode(&summary.description).ok()? {
-        SummaryDescription::Dataset(description) if summary.pin.head_digest == pin.head_digest => Some(description),
+) -> ApiResult<Option<DatasetDescription>> {
+    let Some(pin) = &files.summary else { return Ok(None) };
+    let request = InspectSummary { site: readers.site.id.clone(), path: pin.object.path.clone(), previous: None };
+    let summary = match readers.call_with_retries(&request).await {
+        Err(error) if error.code == "invalid_dataset" => return Ok(None),
+        outcome => outcome?,
+    };
+    Ok(match SummaryDescription::decode(&summary.description) {
+        Ok(SummaryDescription::Dataset(description)) if summary.pin.head_digest == pin.head_digest => Some(description),
         _ => None,
-    }
+    })
 }
 
 /// Returns the fields of a directory that follow from a summary alone.

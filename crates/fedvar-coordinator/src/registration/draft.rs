@@ -9,7 +9,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_people::withdrawal::{Consent, ConsentSheet, Release};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Assembly, Catalog};
-use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
+use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles, NameComparison};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::person_directory::{FormerWithdrawals, PersonDirectory, Pseudonym};
 
@@ -110,6 +110,24 @@ impl DatasetDraft {
         self.previous_people.directory.withdrawals.is_withdrawn(&self.consents, &self.record.create_pseudonym(person))
     }
 
+    /// Returns whether the registration of the replaced dataset has compared its people with those of the site's others.
+    fn has_compared_people(&self) -> bool {
+        self.previous.as_ref().is_some_and(|(dataset, _)| dataset.name_comparison == NameComparison::Enforced)
+    }
+
+    /// A summary keeps the file of a withdrawn owner, so after a restore each of its owners needs `yes` or `no` again.
+    fn forget_unidentified_owners(&mut self) {
+        let ActivePeople { directory, release } = &mut self.previous_people;
+        let has_withdrawn_owner = self.previous.as_ref().is_some_and(|(dataset, _)| dataset.has_withdrawn_owner);
+        if has_withdrawn_owner && directory.withdrawals.unidentified_count > 0 {
+            for owner in directory.file_owners.iter().filter(|owner| owner.file_index.is_none()) {
+                if self.consents.get(&owner.person).is_none_or(|row| row.consent == Consent::Unstated) {
+                    release.people.remove(&owner.person);
+                }
+            }
+        }
+    }
+
     /// Returns those of the sheet and of the summary, once the people are set.
     fn list_withdrawn_people(&self) -> Vec<Pseudonym> {
         self.files.person_directory.iter().flat_map(PersonDirectory::iter_withdrawn_people).collect()
@@ -154,26 +172,32 @@ impl DatasetDraft {
                 self.record.people.push(pseudonym);
             }
         }
+        self.forget_unidentified_owners();
         let previous_release = self.previous.as_ref().map(|_| &self.previous_people.release);
         let withdrawals =
             self.previous_people.directory.withdrawals.accept_release(&self.consents, previous_release, &release);
         directory.withdrawals = withdrawals
             .map_err(|error| reject_dataset(error.format_message(|ids| describe_first(&self.record, ids))))?;
-        if !self.former_withdrawals.is_empty() {
-            let withdrawn_people: HashSet<_> = directory.iter_withdrawn_people().collect();
-            let is_added_without_consent = |person: &&NameHash| {
-                let pseudonym = self.record.create_pseudonym(*person);
-                !self.previous_people.release.people.contains(&pseudonym)
-                    && !withdrawn_people.contains(&pseudonym)
-                    && self.consents.get(&pseudonym).is_none_or(|row| row.consent == Consent::Unstated)
-            };
-            let people = Vec::from_iter(self.sources.people.iter().chain(owners).filter(is_added_without_consent));
-            let describe_first = |ids: &_| describe_first(&self.record, ids);
-            let added_files = &release.ownerless_files - &self.previous_people.release.ownerless_files;
-            check_former_withdrawals(&self.former_withdrawals, &self.record, &people, describe_first)
-                .and_then(|()| check_ownerless_files(&self.former_withdrawals, added_files, describe_first))
-                .map_err(reject_dataset)?;
-        }
+        let withdrawn_people: HashSet<_> = directory.iter_withdrawn_people().collect();
+        let is_added_without_consent = |person: &NameHash| {
+            let pseudonym = self.record.create_pseudonym(person);
+            let is_known = self.has_compared_people() && self.previous_people.release.people.contains(&pseudonym);
+            !is_known
+                && !withdrawn_people.contains(&pseudonym)
+                && self.consents.get(&pseudonym).is_none_or(|row| row.consent == Consent::Unstated)
+        };
+        self.sources.people_without_consent =
+            self.sources.people.iter().chain(owners).copied().filter(is_added_without_consent).collect();
+        let describe_first = |ids: &_| describe_first(&self.record, ids);
+        let added_files = &release.ownerless_files - &self.previous_people.release.ownerless_files;
+        check_former_withdrawals(
+            &self.former_withdrawals,
+            &self.record,
+            &self.sources.people_without_consent,
+            describe_first,
+        )
+        .and_then(|()| check_ownerless_files(&self.former_withdrawals, added_files, describe_first))
+        .map_err(reject_dataset)?;
         self.dataset.has_withdrawn_owner |= directory.may_have_withdrawn_owner();
         directory.uncounted_numbers.extend(&self.files.withdrawn);
         directory.uncounted_numbers.sort_unstable();
@@ -218,7 +242,9 @@ impl DatasetDraft {
             self.sources.adds_no_file =
                 is_same_cohort && changes.added_file_count == 0 && self.sources.has_only_identities_of(record, files);
         }
-        self.sources.set_additions(&self.files, continued_record);
+        let compared_record = continued_record.filter(|_| self.has_compared_people());
+        self.sources.set_additions(&self.files, compared_record);
+        self.dataset.name_comparison = NameComparison::Enforced;
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
         self.check_coverage_fault()?;
         self.record.header_hashes =

@@ -9,12 +9,13 @@ use fedvar_formats::description::{hash_path, identify_file, is_targeted_identity
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, DatasetVersion};
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::person_directory::Pseudonym;
+use fedvar_protocol::person_directory::{PersonDirectory, Pseudonym};
 use fedvar_protocol::{Digest, Name};
 use foldhash::HashSet;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use super::former_withdrawals::describe_withdrawn_names;
 use super::record::{RegistrationRecord, shorten_identity};
 use super::validation::{DOUBLE_COUNT_REMEDY, reject_dataset};
 use crate::error::ApiResult;
@@ -43,6 +44,10 @@ pub struct SourceHashes {
     pub adds_no_file: bool,
     /// The request states that equal names of people and of files show no duplicate.
     pub allows_shared_names: bool,
+    /// The added people and owners of files for whom the sheet has neither `yes` nor `no`.
+    pub people_without_consent: Vec<NameHash>,
+    /// The result of [`super::site_names::read_restored_names`].
+    pub restored_names: BTreeMap<Name, std::collections::HashSet<NameHash>>,
     /// Those of `people` whom the replaced dataset lacks.
     added_people: Vec<NameHash>,
     /// Those of `paths` that the replaced dataset lacks, and their suffixes if the dataset has no summary.
@@ -50,11 +55,20 @@ pub struct SourceHashes {
 }
 
 impl SourceHashes {
+    /// The `people` are counted in another dataset, and refused nowhere.
+    pub fn from_registered_people(people: Vec<NameHash>) -> Self {
+        Self { added_people: people, allows_shared_names: true, ..Self::default() }
+    }
+
+    pub fn adds_people(&self) -> bool {
+        !self.adds_no_file && !self.added_people.is_empty()
+    }
+
     pub fn set_files(&mut self, files: &DatasetFiles) {
         (self.paths, self.identities) = (hash_files(files, false).collect(), Some(hash_files(files, true).collect()));
     }
 
-    /// `previous` is the record of the replaced dataset, if that had the same cohort at the same site.
+    /// `previous` is the record of the replaced dataset, if that had the same cohort at the same site, and was compared.
     pub fn set_additions(&mut self, files: &DatasetFiles, previous: Option<&RegistrationRecord>) {
         let known: HashSet<_> = previous.iter().flat_map(|record| record.paths.iter().chain(&record.people)).collect();
         let is_added = |hash: &NameHash| previous.is_none_or(|record| !known.contains(&record.create_pseudonym(hash)));
@@ -107,7 +121,7 @@ pub fn iter_comparable_datasets<'a>(
 }
 
 /// Yields the other datasets of the site of `dataset`.
-fn iter_site_datasets<'a>(
+pub fn iter_site_datasets<'a>(
     catalog: &'a Catalog,
     dataset: &'a Dataset,
 ) -> impl Iterator<Item = &'a Arc<Dataset>> + Clone {
@@ -120,8 +134,22 @@ struct FilePseudonyms {
     record: RegistrationRecord,
     paths: HashSet<Pseudonym>,
     people: HashSet<Pseudonym>,
+    withdrawn_people: HashSet<Pseudonym>,
     identities: Option<HashSet<Pseudonym>>,
     has_unkeyed_identities: bool,
+}
+
+impl FilePseudonyms {
+    /// Fails if one of `people` has withdrawn from `dataset`. Returns the generic names that have, which show no person.
+    fn check_withdrawals(&self, dataset: &Dataset, people: &[NameHash]) -> ApiResult<u32> {
+        let people = people.iter().take_while(|_| !self.withdrawn_people.is_empty());
+        let people = people.filter(|person| self.withdrawn_people.contains(&self.record.create_pseudonym(*person)));
+        let (generic_names, names): (Vec<&NameHash>, Vec<_>) = people.partition(|person| is_generic_name(person));
+        match names.len() {
+            0 => Ok(generic_names.len() as u32),
+            count => Err(reject_dataset(describe_withdrawn_names(&format!("dataset {}", dataset.id), count, None))),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -129,7 +157,10 @@ struct PseudonymWeighter;
 
 impl Weighter<SummaryKey, Arc<FilePseudonyms>> for PseudonymWeighter {
     fn weight(&self, _: &SummaryKey, files: &Arc<FilePseudonyms>) -> u64 {
-        (1 + files.paths.len() + files.people.len() + files.identities.as_ref().map_or(0, HashSet::len)) as u64
+        (1 + files.paths.len()
+            + files.people.len()
+            + files.withdrawn_people.len()
+            + files.identities.as_ref().map_or(0, HashSet::len)) as u64
     }
 }
 
@@ -171,7 +202,7 @@ impl SourceComparer {
     /// Returns [`Dataset::shared_person_counts`], over all assemblies, because a lifted query counts them together.
     ///
     /// Fails if a shared name is not generic, or if most people of `dataset` or of another one are shared, unless
-    /// [`SourceHashes::allows_shared_names`].
+    /// [`SourceHashes::allows_shared_names`]. Also fails for a withdrawn name that is not generic.
     pub fn count_shared_people(
         &self,
         catalog: &Catalog,
@@ -183,11 +214,14 @@ impl SourceComparer {
             .filter(|other| !skipped_datasets.contains(&(other.id.clone(), other.version)));
         let (people, mut counts) = (&sources.added_people, BTreeMap::new());
         // A site with many large datasets compares a sample.
-        let step = (people.len() * others.clone().count()).div_ceil(MAX_COMPARED_NAME_COUNT);
-        for other in others.take_while(|_| !people.is_empty()) {
+        let step = (people.len() * others.clone().count()).div_ceil(MAX_COMPARED_NAME_COUNT).max(1);
+        for other in others.take_while(|_| !people.is_empty() || !sources.people_without_consent.is_empty()) {
             let Some(pseudonyms) = self.get_file_pseudonyms(other, &catalog.dataset_files[&other.id]) else { continue };
-            let is_shared =
-                |person: &&NameHash| pseudonyms.people.contains(&pseudonyms.record.create_pseudonym(*person));
+            let withdrawn_count = pseudonyms.check_withdrawals(other, &sources.people_without_consent)?;
+            let is_shared = |person: &&NameHash| match sources.restored_names.get(&other.id) {
+                Some(names) if pseudonyms.people.is_empty() => names.contains(*person),
+                _ => pseudonyms.people.contains(&pseudonyms.record.create_pseudonym(*person)),
+            };
             let shared_people = Vec::from_iter(people.iter().step_by(step).filter(is_shared));
             let count = (step * shared_people.len()).min(people.len()) as u32;
             let is_same_cohort =
@@ -200,7 +234,7 @@ impl SourceComparer {
                     other.id
                 )));
             }
-            counts.extend((count > 0).then(|| (other.id.clone(), count)));
+            counts.extend((count + withdrawn_count > 0).then(|| (other.id.clone(), count + withdrawn_count)));
         }
         Ok(counts)
     }
@@ -228,6 +262,11 @@ impl SourceComparer {
                 record: RegistrationRecord::new(Some(&record), ""),
                 paths: record.paths.into_iter().collect(),
                 people: record.people.into_iter().collect(),
+                withdrawn_people: files
+                    .person_directory
+                    .iter()
+                    .flat_map(PersonDirectory::iter_withdrawn_people)
+                    .collect(),
                 identities: record.file_identities.map(HashSet::from_iter),
                 has_unkeyed_identities: record.has_unkeyed_identities,
             }))

@@ -30,24 +30,29 @@ pub fn retain_withdrawals(catalog: &Catalog, id: &str) -> Option<CatalogChange> 
 pub fn check_former_withdrawals(
     entries: &[FormerWithdrawals],
     record: &RegistrationRecord,
-    people: &[&NameHash],
+    people: &[NameHash],
     describe_first: impl Fn(&HashSet<Pseudonym>) -> Option<String>,
 ) -> Result<(), String> {
     for FormerWithdrawals { dataset, key, people: withdrawn_people } in entries {
         let former_record = RegistrationRecord { key: *key, ..RegistrationRecord::default() };
         let matches =
-            people.iter().filter(|person| withdrawn_people.contains(&former_record.create_pseudonym(**person)));
-        let pseudonyms: HashSet<_> = matches.map(|person| record.create_pseudonym(*person)).collect();
+            people.iter().filter(|person| withdrawn_people.contains(&former_record.create_pseudonym(*person)));
+        let pseudonyms: HashSet<_> = matches.map(|person| record.create_pseudonym(person)).collect();
         if !pseudonyms.is_empty() {
-            let location = describe_first(&pseudonyms).map_or(String::new(), |location| format!("; first: {location}"));
-            return Err(format!(
-                "added people have the names of people who withdrew from the removed dataset {dataset} (count: \
-                 {}{location}); write yes or no for each in the column withdrawn of the sheet of --samples",
-                pseudonyms.len()
-            ));
+            let subject = format!("the removed dataset {dataset}");
+            return Err(describe_withdrawn_names(&subject, pseudonyms.len(), describe_first(&pseudonyms)));
         }
     }
     Ok(())
+}
+
+/// `subject` names the dataset from which `count` people withdrew, and `location` the first added file with one of them.
+pub fn describe_withdrawn_names(subject: &str, count: usize, location: Option<String>) -> String {
+    let location = location.map_or(String::new(), |location| format!("; first: {location}"));
+    format!(
+        "added people have the names of people who withdrew from {subject} (count: {count}{location}); write yes or no \
+         for each in the column withdrawn of the sheet of --samples"
+    )
 }
 
 /// Fails if a dataset adds sites-only files without `person` after one of `entries`. They have no name to compare.

@@ -15,7 +15,7 @@ use super::record::RegistrationRecord;
 use super::sources::read_manifest;
 use crate::error::ApiResult;
 
-const CONCURRENT_READ_COUNT: usize = 256;
+pub const CONCURRENT_READ_COUNT: usize = 256;
 
 #[derive(Default)]
 pub struct IdentifiedPeople {

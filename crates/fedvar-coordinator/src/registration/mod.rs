@@ -26,6 +26,7 @@ mod readers;
 mod record;
 mod redaction;
 mod sheet;
+mod site_names;
 mod sources;
 mod summary;
 mod takeover;

@@ -18,6 +18,7 @@ use super::exclusivity::{SourceHashes, iter_comparable_datasets};
 use super::file_contigs::FileContigLimit;
 use super::readers::SiteReaders;
 use super::sheet::SampleSheet;
+use super::site_names::read_restored_names;
 use super::{files, sources, summary};
 use crate::error::{ApiError, ApiResult};
 use crate::state::Coordinator;
@@ -85,6 +86,9 @@ impl Validator<'_> {
         let (dataset, files, mut sources) = spawn_blocking(move || draft.finish(limits_removals)).await??;
         sources.adds_no_file &= !has_unknown_source;
         sources.allows_shared_names = allows_shared_names;
+        if sources.adds_people() {
+            sources.restored_names = read_restored_names(&self.catalog, &self.readers, &dataset).await?;
+        }
         Ok((dataset, files, sources))
     }
 

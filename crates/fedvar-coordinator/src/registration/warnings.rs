@@ -24,7 +24,7 @@ pub fn list_warnings(catalog: &Catalog, dataset: &Dataset, files: Option<&Datase
     }
     for (id, count) in dataset.shared_person_counts.iter().filter(|(id, _)| catalog.datasets.contains_key(*id)) {
         warnings.push(format!(
-            "dataset {id} has the names of {count} of the added people; a person who is in both datasets counts twice"
+            "dataset {id} has the names of {count} of this dataset's people; a person who is in both datasets counts twice"
         ));
     }
     for name in dataset.queryable_columns.iter().filter(|name| !catalog.columns.contains_key(*name)) {

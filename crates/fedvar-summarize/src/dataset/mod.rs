@@ -20,6 +20,7 @@ use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_p
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::{Sheet, parse_new_sheet};
 use fedvar_genome::contig::ContigKey;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_reference::Reference;
 use itertools::Itertools;
 use rayon::ThreadPool;
@@ -84,6 +85,8 @@ pub struct SourceChanges {
     pub changed_paths: Vec<String>,
     /// A summary holds no path.
     pub removed_count: usize,
+    /// The people whom the sheet withdraws from that version, or reinstates.
+    pub changed_consent_count: usize,
 }
 
 /// What every command on a manifest starts with.
@@ -171,8 +174,10 @@ pub fn check_sources(options: &DatasetOptions<'_>) -> Result<SourceChanges> {
     let known_files = version.files.iter().map(|file| file.source).collect_vec();
     invocation.adopt_fingerprints(&DigestCache::read(&invocation.directory.0), &known_files)?;
     let fingerprints: HashSet<_> = known_files.iter().map(|file| file.fingerprint).collect();
+    let withdrawals = VersionWithdrawals::new(Some(&version.description), invocation.sheet);
+    withdrawals.check_sheet()?;
     let mut path_hashes: HashSet<_> = version.description.file_hashes.into_iter().collect();
-    let mut changes = SourceChanges::default();
+    let mut changes = SourceChanges { changed_consent_count: withdrawals.count_changes(), ..SourceChanges::default() };
     for source in invocation.sources.files {
         if !path_hashes.remove(&hash_path(&source.definition.path)) {
             changes.added_paths.push(source.definition.path);
@@ -244,7 +249,9 @@ fn write_version(
         Some(excluded_numbers.iter().copied().filter(|&number| withdrawn_people.contains(number)).collect_vec());
     let (merge, reference_lengths) = invocation.create_merge(&runs, kept.as_ref(), excluded_people)?;
     let current_version = kept.as_ref().map(|kept| kept.version).filter(|version| {
-        runs.is_empty()
+        // The service can take a version of 0.4 for outdated by declarations that are unknown here.
+        version.head.evidence_version == EvidenceVersion::CURRENT
+            && runs.is_empty()
             && iter_files().count() == version.files.len()
             && version.description.excluded_people == excluded_numbers
             && version.description.withdrawn_people == withdrawn_numbers

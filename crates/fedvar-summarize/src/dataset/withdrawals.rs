@@ -85,6 +85,14 @@ impl VersionWithdrawals {
         self.check_release(previous_release, &release, describe_first).map(|()| ownerless_files)
     }
 
+    /// Counts the people of the previous version who are now withdrawn, and those who are reinstated.
+    pub fn count_changes(&self) -> usize {
+        let previous_people = self.previous_release.iter().flat_map(|release| &release.people);
+        let is_newly_withdrawn =
+            |name: &&NameHash| self.names.contains(*name) && !self.previous_withdrawals.people.contains(*name);
+        previous_people.filter(is_newly_withdrawn).count() + self.reinstated_people.count_samples() as usize
+    }
+
     /// Fails if a row of the sheet may be a withdrawal that misses its person in the previous version.
     pub fn check_sheet(&self) -> Result<()> {
         self.previous_release.iter().try_for_each(|release| self.check_release(None, release, |_| None))

@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::path::Path;
-use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
 
 use super::{ObjectVersion, RequestLimit, read_range};
@@ -181,22 +181,33 @@ impl BucketPath {
         self.start_request(|_, path| async move { store.put(&path, content.into()).await.map(drop) }).wait()
     }
 
+    /// Does [`Self::write_content`], but fails if the object exists, as far as the store checks that or `check` can.
+    fn create_object(&self, content: Bytes, check: impl Fn() -> Result<()>) -> Result<()> {
+        check()?;
+        let (store, payload) = (self.upload_store.clone(), content.clone().into());
+        let request =
+            self.start_request(|_, path| async move { store.put_opts(&path, payload, PutMode::Create.into()).await });
+        // Some stores refuse every conditional request, so `check` tells whether the object exists.
+        request.wait().map(drop).or_else(|_| check().and_then(|()| self.write_content(content)))
+    }
+
     pub fn list_names(&self) -> Result<Vec<String>> {
         let listing = self.start_request(|store, path| async move { store.list_with_delimiter(Some(&path)).await });
         Ok(listing.wait()?.objects.iter().filter_map(|object| Some(object.location.filename()?.into())).collect())
     }
 
-    /// The object appears only once it is whole, and only if `check` succeeds after its last part was sent.
-    pub fn upload_file(&self, file_path: &std::path::Path, check: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// The object appears only once it is whole, and only if `check` succeeds after its last part was sent. `check`
+    /// must fail for an existing object that may not be replaced.
+    pub fn upload_file(&self, file_path: &std::path::Path, check: impl Fn() -> Result<()>) -> Result<()> {
         let file = File::open(file_path)?;
         let size = file.metadata()?.len();
         if size <= MIN_UPLOAD_PART_SIZE {
-            return check().and_then(|()| self.write_content(read_range(&file, 0..size)?));
+            return self.create_object(read_range(&file, 0..size)?, check);
         }
         let part_size = MIN_UPLOAD_PART_SIZE.max(size.div_ceil(MAX_UPLOAD_PART_COUNT));
         let store = self.upload_store.clone();
         let mut upload = self.start_request(|_, path| async move { store.put_multipart(&path).await }).wait()?;
-        let send_parts = || {
+        let mut send_parts = || {
             let mut requests = std::collections::VecDeque::new();
             for start in (0..size).step_by(part_size as usize) {
                 let request = upload.put_part(read_range(&file, start..size.min(start + part_size))?.into());
@@ -246,16 +257,25 @@ mod tests {
         assert!(require_credentials("s3", &["FEDVAR_UNSET", "PATH and PATH"]).is_ok());
     }
 
+    fn create_path_in_memory() -> BucketPath {
+        let (store, limit) = (Arc::new(object_store::memory::InMemory::new()), RequestLimit::new(1));
+        BucketPath { upload_store: store.clone(), store, limit, bucket_url: "s3://test".into(), key: "object".into() }
+    }
+
+    #[test]
+    fn small_object_does_not_replace_one_that_appears_after_the_check() {
+        let (path, file) = (create_path_in_memory(), tempfile::NamedTempFile::new().unwrap());
+        let check_and_write = || {
+            ensure!(path.read_content()?.is_none(), "another writer was faster");
+            path.write_content("other".into())
+        };
+        assert!(path.upload_file(file.path(), check_and_write).is_err());
+        assert_eq!(path.read_content().unwrap(), Some("other".into()));
+    }
+
     #[test]
     fn large_object_appears_whole_and_is_read_in_chunks() {
-        let (store, limit) = (Arc::new(object_store::memory::InMemory::new()), RequestLimit::new(1));
-        let path = BucketPath {
-            upload_store: store.clone(),
-            store,
-            limit,
-            bucket_url: "s3://test".into(),
-            key: "object".into(),
-        };
+        let path = create_path_in_memory();
         let content = Vec::from_iter((0..2 * MIN_UPLOAD_PART_SIZE + 9).map(|index| (index % 251) as u8));
         let mut file = tempfile::NamedTempFile::new().unwrap();
         file.write_all(&content).unwrap();

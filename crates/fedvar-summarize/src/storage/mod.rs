@@ -188,7 +188,7 @@ impl Location {
     /// Moves the local `file` here, atomically and durably, unless `check` fails at the last moment.
     ///
     /// A local file gets the mode and the group of `source`.
-    pub fn publish_file(&self, file: NamedTempFile, source: &Self, check: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub fn publish_file(&self, file: NamedTempFile, source: &Self, check: impl Fn() -> Result<()>) -> Result<()> {
         match self {
             Self::Local(path) => {
                 let metadata = source.as_local().map(Path::metadata).transpose()?;

@@ -178,9 +178,13 @@ fn write_dataset_summary(options: &DatasetOptions<'_>, merges_parts: bool) -> Re
 fn report_changes(changes: &SourceChanges) -> Result<()> {
     changes.added_paths.iter().for_each(|path| println!("added\t{path}"));
     changes.changed_paths.iter().for_each(|path| println!("changed\t{path}"));
+    let consent_note = match changes.changed_consent_count {
+        0 => String::new(),
+        count => format!(", and the sheet withdraws or reinstates {count} people"),
+    };
     ensure!(
         *changes == SourceChanges::default(),
-        "the summary is out of date: {} files were added, {} changed and {} removed",
+        "the summary is out of date: {} files were added, {} changed and {} removed{consent_note}",
         changes.added_paths.len(),
         changes.changed_paths.len(),
         changes.removed_count,

@@ -1,5 +1,6 @@
 //! Brings the datasets of earlier releases up to date, without a request from their stewards.
 
+mod names;
 mod rescan;
 mod review;
 
@@ -19,6 +20,7 @@ use futures::FutureExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use self::names::{compare_names, needs_name_comparison};
 use self::rescan::{Rescan, can_read_again};
 use self::review::review_dataset;
 use super::attempts::Attempt;
@@ -44,6 +46,8 @@ const DAILY_BYTES_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 struct Update {
     /// The review has run, and has changed nothing.
     is_reviewed: bool,
+    /// The daily bytes did not allow [`compare_names`], which is left to the next registration.
+    skips_names: bool,
     rescan: Rescan,
     next_attempt_time: Option<Instant>,
     retry_delay: Option<Duration>,
@@ -56,26 +60,42 @@ fn is_validating(catalog: &Catalog, id: &Name) -> bool {
     registration.is_some_and(|registration| matches!(registration.state, RegistrationState::Validating { .. }))
 }
 
-/// Returns the next dataset to work on. A rescan can take days, so all other work precedes it.
-fn select_dataset<'a>(catalog: &'a Catalog, updates: &HashMap<DatasetVersion, Update>) -> Option<&'a Arc<Dataset>> {
-    let rank_dataset = |dataset: &Dataset| {
-        let update = updates.get(&dataset.version);
-        let is_waiting = |update: &Update| update.is_refused || update.next_attempt_time > Some(Instant::now());
-        if update.is_some_and(is_waiting) || is_validating(catalog, &dataset.id) {
-            return None;
-        }
-        if has_exact_positions(&catalog.dataset_files[&dataset.id]) {
-            return Some(0);
-        }
-        let is_readable = catalog.sites.get(&dataset.site).is_some_and(|site| !site.paused);
-        let is_reviewed = update.is_some_and(|update| update.is_reviewed);
-        // The catalog does not show all that can outdate a summary of 0.4.
-        let needs_review =
-            !is_reviewed && dataset.summary_path.is_some() && dataset.evidence_version == EvidenceVersion::RELEASE_0_4;
-        (is_readable && (needs_review || dataset.is_outdated())).then(|| 1 + u8::from(is_reviewed))
-    };
-    let ranked_datasets = catalog.datasets.values().filter_map(|dataset| Some((rank_dataset(dataset)?, dataset)));
-    ranked_datasets.min_by_key(|&(rank, _)| rank).map(|(_, dataset)| dataset)
+/// In the order of their priority. A rescan can take days, so all other work precedes it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    RoundPositions,
+    Review,
+    CompareNames,
+    Rescan,
+}
+
+fn find_next_step(catalog: &Catalog, dataset: &Dataset, update: &Update) -> Option<Step> {
+    if update.next_attempt_time > Some(Instant::now()) || is_validating(catalog, &dataset.id) {
+        return None;
+    }
+    // The catalog does not show all that can outdate a summary of 0.4.
+    let is_summary_of_0_4 = dataset.summary_path.is_some() && dataset.evidence_version == EvidenceVersion::RELEASE_0_4;
+    if !update.is_refused && has_exact_positions(&catalog.dataset_files[&dataset.id]) {
+        Some(Step::RoundPositions)
+    } else if catalog.sites.get(&dataset.site).is_none_or(|site| site.paused) {
+        None
+    } else if !update.is_refused && !update.is_reviewed && (is_summary_of_0_4 || dataset.is_outdated()) {
+        Some(Step::Review)
+    } else if !update.skips_names && needs_name_comparison(catalog, dataset) {
+        Some(Step::CompareNames)
+    } else {
+        (!update.is_refused && dataset.is_outdated()).then_some(Step::Rescan)
+    }
+}
+
+fn select_dataset<'a>(
+    catalog: &'a Catalog,
+    updates: &HashMap<DatasetVersion, Update>,
+) -> Option<(Step, &'a Arc<Dataset>)> {
+    let first_update = Update::default();
+    let find_step =
+        |dataset: &Dataset| find_next_step(catalog, dataset, updates.get(&dataset.version).unwrap_or(&first_update));
+    catalog.datasets.values().filter_map(|dataset| Some((find_step(dataset)?, dataset))).min_by_key(|&(step, _)| step)
 }
 
 /// While this coordinator leads, it updates one dataset at a time. It never returns.
@@ -86,7 +106,7 @@ pub async fn read_outdated_datasets(state: &SharedState) {
         let is_leader = leadership.borrow().is_some();
         updates.retain(|version, _| is_leader && catalog.datasets.values().any(|dataset| dataset.version == *version));
         let can_commit = is_leader && !catalog.is_recovery_pending && !catalog.is_partially_restored();
-        let Some(dataset) = can_commit.then(|| select_dataset(&catalog, &updates)).flatten() else {
+        let Some((step, dataset)) = can_commit.then(|| select_dataset(&catalog, &updates)).flatten() else {
             sleep(CHECK_INTERVAL).await;
             continue;
         };
@@ -95,7 +115,7 @@ pub async fn read_outdated_datasets(state: &SharedState) {
         let outcome = tokio::select! {
             biased;
             // A panic would otherwise stop each leader in turn.
-            outcome = AssertUnwindSafe(update_dataset(state, &catalog, dataset, update)).catch_unwind() => {
+            outcome = AssertUnwindSafe(update_dataset(state, &catalog, dataset, step, update)).catch_unwind() => {
                 outcome.unwrap_or_else(|_| Err(reject_dataset("its update has failed with an internal error")))
             }
             _ = leadership.wait_for(Option::is_none) => continue,
@@ -103,9 +123,10 @@ pub async fn read_outdated_datasets(state: &SharedState) {
         };
         if let Err(error) = outcome {
             tracing::warn!(dataset = %id, error = redact_quoted_values(&error.to_string()), "an outdated dataset stays unverified; register it again");
+            update.skips_names |= step == Step::CompareNames && error.code == "invalid_dataset";
             let delay = update.retry_delay.map_or(FIRST_RETRY_DELAY, |delay| MAX_RETRY_DELAY.min(2 * delay));
             (update.retry_delay, update.next_attempt_time) = (Some(delay), Some(Instant::now() + delay));
-            update.is_refused = error.code == "invalid_dataset";
+            update.is_refused |= error.code == "invalid_dataset";
         }
     }
 }
@@ -126,15 +147,16 @@ fn get_daily_bytes(validator: &Validator<'_>) -> DailyBytes {
     DailyBytes { limit, remaining: budget.map_or(0, |budget| limit.saturating_sub(budget.granted_byte_count)) }
 }
 
-/// Does the next step for `dataset`, and commits its result if it has one.
+/// Does `step` for `dataset`, and commits its result if it has one.
 async fn update_dataset(
     state: &SharedState,
     catalog: &Arc<Catalog>,
     dataset: &Arc<Dataset>,
+    step: Step,
     update: &mut Update,
 ) -> ApiResult<()> {
     let files = catalog.dataset_files[&dataset.id].clone();
-    if has_exact_positions(&files) {
+    if step == Step::RoundPositions {
         let (mut new_dataset, mut files) = (Dataset::clone(dataset), files);
         let round_positions = move || {
             round_stored_positions(&mut new_dataset, Arc::make_mut(&mut files));
@@ -154,7 +176,13 @@ async fn update_dataset(
         attempt: &attempt,
         file_contig_limit: FileContigLimit::new(catalog, dataset),
     };
-    if !update.is_reviewed {
+    if step == Step::CompareNames {
+        let new_dataset = compare_names(state, &validator, dataset).await?;
+        update.skips_names = new_dataset.is_none();
+        let Some(new_dataset) = new_dataset else { return Ok(()) };
+        return commit_update(state, catalog, new_dataset, files, "compared the names of a dataset").await;
+    }
+    if step == Step::Review {
         let new_dataset = review_dataset(&validator, dataset, &files).await?;
         update.is_reviewed = new_dataset == **dataset;
         return match update.is_reviewed {
