@@ -46,6 +46,8 @@ pub struct SiteCondition {
     pub is_slow: bool,
     /// The site is not slow, but interactive reads wait for its permits or its link.
     pub is_backlogged: bool,
+    /// Reads of any class wait for the site, and it works them off, although no task may have ended yet.
+    pub is_advancing: bool,
     /// The backlog has raised the site's response time. The site counts as slow unless fewer tasks soon lower that.
     pub may_have_link_queue: bool,
     /// The site is unreachable, times out, or answers 429 or 5xx.

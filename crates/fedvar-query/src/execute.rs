@@ -579,8 +579,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn fail_site(&mut self, site_index: usize, error: SiteError) {
         if self.merger.get_failure(site_index).is_none() {
+            self.pass.iter().filter(|_| error.class != FailureClass::Unfinished).for_each(Pass::record_failure);
             self.merger.fail_site(site_index, error);
-            self.pass.iter().for_each(Pass::record_failure);
             self.plan.sites[site_index].datasets.clone().for_each(|index| self.output_budget.remove_dataset(index));
             self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
             self.progress.update_site(&self.merger, site_index);
@@ -591,7 +591,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     fn extend_timeout(&mut self, permit: &AdmissionPermit) -> bool {
         let is_delayed =
             |index| self.merger.count_missing_tasks(index) > 0 && self.dispatcher.is_delayed_by_load(index);
-        let is_extended = permit.get_timeout_extension() < self.plan.get_max_timeout_extension()
+        let is_extended = permit.get_timeout_extension() < self.dispatcher.get_max_timeout_extension()
             && (0..self.plan.sites.len()).any(is_delayed);
         if is_extended {
             permit.extend_timeout(TIMEOUT_EXTENSION_STEP);

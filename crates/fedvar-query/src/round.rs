@@ -57,6 +57,8 @@ pub(crate) struct RoundState {
 
 pub(crate) struct Round {
     pub timeout: Duration,
+    /// Until the query's own timeout.
+    pub remaining_time: Duration,
     pub time_unix_ms: u64,
     /// The query's timeout has passed, so a site that gives no part in this round is incomplete.
     pub is_final: bool,
@@ -122,7 +124,7 @@ impl Pass<'_> {
         skipped_sites.map(|(index, planned)| (index, build_error(planned.site.paused))).collect()
     }
 
-    /// Call it when a site fails.
+    /// Call it when a site fails, unless it has only lacked time.
     pub fn record_failure(&self) {
         self.round.state.lock().last_failure_time = Some(Instant::now());
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use fedvar_rpc::Socket;
@@ -105,6 +105,7 @@ pub(crate) struct Dialer {
     pub connector: Arc<dyn Connector>,
     pub lease: Arc<Lease>,
     pub write_lock: Arc<WriteLock>,
+    pub received_byte_count: Arc<AtomicU64>,
 }
 
 impl Dialer {
@@ -116,7 +117,9 @@ impl Dialer {
         let socket = self.open_socket(endpoint).await?;
         let (lease, write_lock, has_written) =
             (self.lease.clone(), self.write_lock.clone(), Arc::<AtomicBool>::default());
-        let socket = LeasedSocket { socket, lease, epoch, write_lock, has_written: has_written.clone() };
+        let received_byte_count = self.received_byte_count.clone();
+        let socket =
+            LeasedSocket { socket, lease, epoch, write_lock, has_written: has_written.clone(), received_byte_count };
         let socket = timeout(CONNECT_TIMEOUT, endpoint.secure_socket(socket)).await??;
         Ok(Connection::new(socket, has_written, epoch, endpoint.site.clone()))
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -68,6 +68,8 @@ pub(crate) struct LeasedSocket {
     pub write_lock: Arc<WriteLock>,
     /// Set by each write that `socket` accepts.
     pub has_written: Arc<AtomicBool>,
+    /// Shared by a site's sockets.
+    pub received_byte_count: Arc<AtomicU64>,
 }
 
 impl AsyncWrite for LeasedSocket {
@@ -101,6 +103,9 @@ impl AsyncRead for LeasedSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        let earlier_size = buffer.filled().len();
+        Pin::new(&mut self.socket).poll_read(context, buffer).map_ok(|()| {
+            self.received_byte_count.fetch_add((buffer.filled().len() - earlier_size) as u64, Ordering::Relaxed);
+        })
     }
 }

@@ -98,8 +98,9 @@ impl Round {
             loop {
                 tokio::time::sleep(BREAKER_CHECK_INTERVAL).await;
                 let awaits_head = has_permit.load(Relaxed) && round.progress.response_time.lock().is_none();
-                if round.context.class == WorkClass::Interactive && !awaits_head {
-                    round.state.permits.lock_schedule().record_delayed_read(&round.request.path, Instant::now());
+                if !awaits_head {
+                    let (path, class) = (&round.request.path, round.context.class);
+                    round.state.permits.lock_schedule().record_delayed_read(path, class, Instant::now());
                 }
                 let error = round.state.permits.find_read_error(round.context.class, &round.request);
                 if let Some(error @ ReadError::CircuitOpen { .. }) = error {

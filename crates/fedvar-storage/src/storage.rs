@@ -181,15 +181,15 @@ impl Storage {
     }
 
     fn create_reader(&self, site: Arc<Site>) -> SiteReader {
-        let dialer =
-            Dialer { connector: self.connector.clone(), lease: self.lease.clone(), write_lock: Arc::default() };
         let metrics = self.metrics.select_site(&site.id);
-        let permits = PermitPool::start(
-            Schedule::new(site, self.tuning.clone()),
-            self.lease.clone(),
-            self.timer_grid,
-            metrics.clone(),
-        );
+        let schedule = Schedule::new(site, self.tuning.clone());
+        let dialer = Dialer {
+            connector: self.connector.clone(),
+            lease: self.lease.clone(),
+            write_lock: Arc::default(),
+            received_byte_count: schedule.health.throughput.received_byte_count.clone(),
+        };
+        let permits = PermitPool::start(schedule, self.lease.clone(), self.timer_grid, metrics.clone());
         let hedging = Hedging::new(self.tuning.clone()).into();
         let endpoints = EndpointCache::new(self.secrets.clone());
         let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints });

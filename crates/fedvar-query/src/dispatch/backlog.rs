@@ -22,7 +22,7 @@ const MIN_TASK_COUNT: u32 = 8;
 /// Replace those two while the queue raises the site's response time. They bring that below the least of a slow site.
 const LINK_QUEUE_LIMITS: (Duration, u32) = (Duration::from_millis(150), 1);
 /// A site that ends fewer tasks than one in this time would miss a default timeout even with [`MIN_TASK_COUNT`].
-/// It is slow, and no query is refused or kept waiting for it.
+/// Unless it [`SiteState::is_advancing`], it is slow, and no query is refused or kept waiting for it.
 const MAX_READ_INTERVAL: Duration = Duration::from_secs(2);
 /// The first tasks of a surge share the link, so none may end for this long.
 const MAX_PROGRESS_CREDIT: Duration = Duration::from_secs(6);
@@ -67,6 +67,8 @@ impl TaskQueue {
 pub(super) struct SiteState {
     /// A reader reports a queue.
     pub is_backlogged: bool,
+    /// A reader gets data. Readers rotate among the users, so the tasks of a surge end together, and late.
+    pub is_advancing: bool,
     pub may_have_link_queue: bool,
     /// The site's tasks take much longer than usual, although it is not slow.
     pub has_long_delay: bool,
@@ -90,11 +92,12 @@ impl SiteBacklog {
     pub fn update_limits(&self, site: SiteState, elapsed: Duration) -> bool {
         let read_counts = self.queues.each_ref().map(|queue| queue.read_count.swap(0, Relaxed));
         let (has_queue, mut deficit) = (site.is_backlogged || site.has_long_delay, self.progress_deficit.lock());
-        let max_deficit = if has_queue { 2 * MAX_PROGRESS_CREDIT } else { Duration::ZERO };
+        let max_deficit = if has_queue && !site.is_advancing { 2 * MAX_PROGRESS_CREDIT } else { Duration::ZERO };
         *deficit = (*deficit + elapsed).saturating_sub(MAX_READ_INTERVAL * read_counts.iter().sum()).min(max_deficit);
         let is_delaying = has_queue && *deficit < MAX_PROGRESS_CREDIT;
         self.is_delaying.store(is_delaying, Relaxed);
-        let is_saturated = site.is_backlogged && is_delaying;
+        // The reads of a heavy user's small queries are of a lower class, so they show as no backlog.
+        let is_saturated = (site.is_backlogged || site.is_advancing) && is_delaying;
         let (target_delay, min_task_count) =
             if site.may_have_link_queue { LINK_QUEUE_LIMITS } else { (TARGET_QUEUE_DELAY, MIN_TASK_COUNT) };
         for (queue, read_count) in self.queues.iter().zip(read_counts) {

@@ -107,6 +107,8 @@ pub(crate) struct CallContext {
     pub query_id: u128,
     pub user: UserKey,
     pub deadline: Instant,
+    /// The most time that the service's own load adds to `deadline`.
+    pub max_timeout_extension: Duration,
     /// The class in which the workers schedule the tasks.
     pub task_class: WorkClass,
     /// A site that is slow, or has returned no data for this long, is given up before the deadline.
@@ -205,7 +207,11 @@ impl<'a> Dispatcher<'a> {
 
     /// Returns whether the service's own load explains why tasks of the site have not ended.
     pub fn is_delayed_by_load(&self, site_index: usize) -> bool {
-        self.directory.is_delayed_by_load(&self.plan.sites[site_index].site.id)
+        self.directory.is_delayed_by_load(&self.plan.sites[site_index].site.id, self.context.task_class)
+    }
+
+    pub fn get_max_timeout_extension(&self) -> Duration {
+        self.context.max_timeout_extension
     }
 
     /// Returns whether a site has a dataset that is newer than the plan.
@@ -312,7 +318,7 @@ impl<'a> Dispatcher<'a> {
             self.task_builder.build_task(self.plan, attempt.task_index as usize, task.min_margin)
         });
         let start_time = Instant::now();
-        let deadline = self.deadline + self.plan.get_max_timeout_extension();
+        let deadline = self.deadline + self.context.max_timeout_extension;
         let request = RunTasks {
             query_id: self.context.query_id,
             class: self.context.task_class,

@@ -143,6 +143,7 @@ impl ReaderTable {
         for ReaderGroup { load, health, .. } in self.groups.values() {
             let state = SiteState {
                 is_backlogged: health.is_backlogged(),
+                is_advancing: health.is_advancing(),
                 may_have_link_queue: health.may_have_link_queue(),
                 has_long_delay: load.has_long_delay(),
                 base_latency: load.get_base_latency(),
@@ -268,12 +269,13 @@ impl ReaderDirectory {
             && self.get_table().groups.values().any(|group| group.load.backlog.is_long())
     }
 
-    /// Returns whether the service's own load explains why tasks of `site` have not ended.
-    pub fn is_delayed_by_load(&self, site: &str) -> bool {
+    /// Returns whether the service's own load explains why tasks of `class` at `site` have not ended.
+    pub fn is_delayed_by_load(&self, site: &str, class: WorkClass) -> bool {
         let is_overloaded =
             self.get_queue_delay() >= MAX_SLOW_SITE_QUEUE_DELAY || self.get_read_delay() > MAX_SLOW_SITE_READ_DELAY;
         self.get_table().get_group(site).is_some_and(|group| {
-            (is_overloaded || group.load.backlog.is_delaying())
+            let has_bulk_queue = class != WorkClass::Interactive && group.health.is_advancing();
+            (is_overloaded || has_bulk_queue || group.load.backlog.is_delaying())
                 && !group.health.is_degraded()
                 && group.workers.iter().any(|worker| !worker.is_avoided(WorkClass::Scan))
         })

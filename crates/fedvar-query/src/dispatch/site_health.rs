@@ -32,6 +32,7 @@ pub(crate) struct SiteHealth {
     is_open: AtomicBool,
     is_slow: AtomicBool,
     is_backlogged: AtomicBool,
+    is_advancing: AtomicBool,
     may_have_link_queue: AtomicBool,
     /// Present while the site is down.
     outage: RwLock<Option<Outage>>,
@@ -68,6 +69,10 @@ impl SiteHealth {
         self.is_backlogged.load(Relaxed)
     }
 
+    pub fn is_advancing(&self) -> bool {
+        self.is_advancing.load(Relaxed)
+    }
+
     pub fn may_have_link_queue(&self) -> bool {
         self.may_have_link_queue.load(Relaxed)
     }
@@ -98,6 +103,7 @@ impl SiteHealth {
         let is_backlogged = conditions.iter().any(|(_, condition)| condition.is_backlogged);
         self.is_slow.store(!is_backlogged && conditions.iter().any(|(_, condition)| condition.is_slow), Relaxed);
         self.is_backlogged.store(is_backlogged, Relaxed);
+        self.is_advancing.store(conditions.iter().any(|(_, condition)| condition.is_advancing), Relaxed);
         self.may_have_link_queue.store(conditions.iter().any(|(_, condition)| condition.may_have_link_queue), Relaxed);
     }
 }

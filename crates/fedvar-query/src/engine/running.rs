@@ -31,6 +31,8 @@ use crate::{ErrorKind, QueryError};
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
 const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
+/// The service's own load adds at most this many times a default timeout to it.
+const TIMEOUT_EXTENSION_FACTOR: u32 = 11;
 /// A query with a longer default timeout gives up a site that has returned no data for this long, and others at once.
 const MAX_SITE_SILENCE: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -300,6 +302,13 @@ impl QueryEngine {
             query_id: query.id.to_u128(),
             user: if progress.plan.is_annotation { user.for_annotation() } else { user },
             deadline: query.start_time + max_duration,
+            max_timeout_extension: match round {
+                Some(round) => round.remaining_time.saturating_sub(timeout).min(TIMEOUT_EXTENSION_FACTOR * timeout),
+                None if query.stored_request.request.timeout_s.is_some() || progress.plan.is_annotation => {
+                    Duration::ZERO
+                }
+                None => TIMEOUT_EXTENSION_FACTOR * timeout,
+            },
             task_class: query.permit.task_class,
             max_site_silence: match query.stored_request.request.timeout_s.filter(|_| round.is_none()) {
                 Some(_) => Duration::MAX,

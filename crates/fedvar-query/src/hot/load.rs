@@ -342,6 +342,7 @@ fn create_context(query_id: u128) -> CallContext {
         // As one user, all loads would share one turn in the workers' queues just when they are most needed.
         user: UserKey(mix_hash((query_id >> 64) as u64, query_id as u64)),
         deadline: Instant::now() + LOAD_TIMEOUT,
+        max_timeout_extension: Duration::ZERO,
         task_class: WorkClass::Interactive,
         max_site_silence: Duration::ZERO,
     }

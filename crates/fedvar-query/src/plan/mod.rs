@@ -58,7 +58,6 @@ pub(crate) const SMALL_PLAN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Added for each entry of a list, whose cost on the coordinator and the workers does not depend on the bytes read.
 const LIST_ENTRY_TIMEOUT: Duration = Duration::from_millis(1);
 pub(crate) const LARGE_PLAN_TIMEOUT: Duration = Duration::from_secs(600);
-const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(110);
 const TASK_MEMORY_SIZE: u64 = 160;
 const MIN_ROW_BUFFER_SIZE: u64 = 512 << 10;
 /// The memory for the totals and the result of one variant, and for one dataset's encoded answer to it.
@@ -348,12 +347,6 @@ impl Plan {
             true => site.count_tasks().max(site.is_queried().into()),
             false => site.tasks.len() - (find_position(site.datasets.end) - find_position(site.datasets.start)),
         }
-    }
-
-    /// Returns the most time that the service's own load adds to a default timeout.
-    pub fn get_max_timeout_extension(&self) -> Duration {
-        let is_extensible = self.echo.timeout_s.is_none() && !self.echo.wait_for_sites && !self.is_annotation;
-        if is_extensible { MAX_TIMEOUT_EXTENSION } else { Duration::ZERO }
     }
 
     /// Returns whether the document has fields of datasets without a hit.

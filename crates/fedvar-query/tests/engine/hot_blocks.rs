@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::tuning::QueryTuning;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, Reaction};
+use crate::cluster::{Cluster, Reaction, WORKERS};
 use crate::model::{ModelDataset, Record};
 
 const SITES: [&str; 2] = ["s1", "s2"];
@@ -63,4 +64,29 @@ async fn block_without_queries_fetches_only_the_replaced_dataset() {
     assert_eq!(take_tasks(&cluster).len(), 1);
     assert_eq!(count_carriers(&cluster).await, 4);
     assert_eq!(take_tasks(&cluster), []);
+}
+
+/// A load passes no admission, so its tasks would fill the limit, and every query that needs the site would wait.
+#[tokio::test(start_paused = true)]
+async fn loads_do_not_count_against_the_limit_of_a_saturated_site() {
+    const BLOCK_SIZE: u64 = 1 << 15;
+    let cluster = start_cluster().await;
+    cluster.set_reaction(|_, _, task| match task.operation.get_selection().unwrap().interval.start % BLOCK_SIZE {
+        1 => Reaction::AnswerAfter(Duration::from_secs(8)),
+        _ => Reaction::AnswerAfter(Duration::ZERO),
+    });
+    let count_region = async |start: u64| {
+        let start_time = Instant::now();
+        cluster.run_query(json!({"kind": "count", "region": format!("1:{start}-{}", start + 10)})).await;
+        start_time.elapsed()
+    };
+    join_all((0..25).map(|block_index| count_region(block_index * BLOCK_SIZE + 100))).await;
+    sleep(Duration::from_millis(100)).await;
+    let load_task_count = take_tasks(&cluster).iter().filter(|(_, start)| start % BLOCK_SIZE == 1).count();
+    assert_eq!(load_task_count, 25 * SITES.len());
+    let condition = SiteCondition { is_backlogged: true, ..SiteCondition::default() };
+    cluster.workers.lock().site_conditions = WORKERS.map(|id| (id, [("s1".into(), condition)].into())).into();
+    sleep(Duration::from_millis(500)).await;
+    let duration = count_region(25 * BLOCK_SIZE + 100).await;
+    assert!(duration.as_millis() < 50, "{duration:?}");
 }

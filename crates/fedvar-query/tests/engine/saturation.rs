@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::QueryState;
+use fedvar_protocol::catalog::{CatalogChange, Token};
 use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::Operation;
 use fedvar_query::QueryError;
@@ -13,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use crate::admission::{offer_requests, submit_as};
-use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, WORKERS, assert_includes};
+use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, WORKERS, assert_includes, create_user};
 use crate::failures::create_many_datasets;
 use crate::model::{ModelDataset, Record};
 use crate::site_health::report_condition;
@@ -152,6 +153,79 @@ async fn queue_at_a_healthy_site_extends_only_a_default_timeout() {
     let (results, document) = tokio::join!(burst, submit_with_timeout);
     assert!(results.into_iter().all(|result| result.unwrap().state == QueryState::Complete));
     assert_includes(&document, json!({"state": "partial", "incomplete_sites": ["s0"]}));
+}
+
+/// Readers rotate among the users, so no task ends before all do.
+#[tokio::test(start_paused = true)]
+async fn site_that_advances_all_tasks_at_once_is_limited_and_awaited() {
+    let cluster = Arc::new(Cluster::start(create_many_datasets()[..3].to_vec()).await);
+    let end_time = Instant::now() + Duration::from_secs(22);
+    cluster.set_reaction(move |_, site, _| match site {
+        "s0" => Reaction::AnswerAfter(end_time.saturating_duration_since(Instant::now())),
+        _ => ANSWER,
+    });
+    let report_backlog = async {
+        sleep(Duration::from_millis(200)).await;
+        let condition = SiteCondition { is_backlogged: true, is_advancing: true, ..SiteCondition::default() };
+        report_condition(&cluster, &WORKERS, condition).await;
+    };
+    let (results, ()) = tokio::join!(offer_load(&cluster, 40, 15), report_backlog);
+    let admitted_count = results.iter().filter(|(_, is_admitted)| *is_admitted).count();
+    assert!((8..40).contains(&admitted_count), "{admitted_count} queries were admitted");
+}
+
+/// Of three sites, `s0` ends each task after `duration_s`, and its readers report `condition`.
+async fn start_with_long_tasks(duration_s: u64, condition: SiteCondition) -> Cluster {
+    let mut datasets = create_many_datasets()[..3].to_vec();
+    datasets[0].dataset.contigs.values_mut().for_each(|contig| contig.compressed_size = 100 << 20);
+    let cluster = Cluster::start(datasets).await;
+    let duration = Duration::from_secs(duration_s);
+    cluster.set_reaction(move |_, site, _| if site == "s0" { Reaction::AnswerAfter(duration) } else { ANSWER });
+    report_condition(&cluster, &WORKERS, condition).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_of_bulk_reads_extends_only_the_timeout_of_a_large_query() {
+    let cluster = start_with_long_tasks(700, SiteCondition { is_advancing: true, ..SiteCondition::default() }).await;
+    assert_eq!(cluster.run_query(build_request()).await["state"], "partial");
+    let id = cluster.start_query(json!({"kind": "count", "region": "chr1"})).await;
+    assert_eq!(cluster.get_document(&id, Duration::from_secs(800)).await["state"], "complete");
+}
+
+#[tokio::test(start_paused = true)]
+async fn round_of_a_waiting_query_awaits_a_site_that_advances_until_its_timeout() {
+    let condition = SiteCondition { is_backlogged: true, is_advancing: true, ..SiteCondition::default() };
+    for (timeout_s, state, max_duration_s) in [(60, "complete", 26), (15, "partial", 16)] {
+        let cluster = start_with_long_tasks(25, condition).await;
+        let token = Token { principal: create_user("alice"), expires_at_unix_s: u64::MAX };
+        cluster.change_catalog(CatalogChange::PutToken([0; 32], token.into())).await;
+        let request = json!({"kind": "count", "variant": "1:100:A:G", "timeout_s": timeout_s, "wait_for_sites": true});
+        let (start_time, id) = (Instant::now(), cluster.start_query(request).await);
+        assert_eq!(cluster.get_document(&id, LONG_WAIT).await["state"], state);
+        assert!(start_time.elapsed().as_secs() <= max_duration_s, "{:?}", start_time.elapsed());
+    }
+}
+
+/// A heavy user's reads are of a lower class, so the readers report no backlog for them.
+#[tokio::test(start_paused = true)]
+async fn flood_of_demoted_queries_is_limited_at_its_site() {
+    let cluster = Arc::new(Cluster::start(create_many_datasets()[..3].to_vec()).await);
+    let mut idle_time = Instant::now();
+    cluster.set_reaction(move |_, site, _| {
+        if site != "s0" {
+            return ANSWER;
+        }
+        idle_time = idle_time.max(Instant::now()) + Duration::from_millis(50);
+        Reaction::AnswerAfter(idle_time - Instant::now())
+    });
+    report_condition(&cluster, &WORKERS, SiteCondition { is_advancing: true, ..SiteCondition::default() }).await;
+    let (flood, light) = tokio::join!(
+        offer_requests(&cluster, "flood", [1, 100, 90], build_request(), LONG_WAIT),
+        offer_requests(&cluster, "light", [100, 1, 90], build_request(), LONG_WAIT)
+    );
+    assert!(flood.iter().flatten().count() >= 1500);
+    assert_all_admitted(&light[45..], 5000);
 }
 
 /// Its readers report a backlog, because the bodies of its responses trickle.

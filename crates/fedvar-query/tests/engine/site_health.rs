@@ -16,6 +16,7 @@ const OPEN: SiteCondition = SiteCondition {
     is_open: true,
     is_slow: false,
     is_backlogged: false,
+    is_advancing: false,
     may_have_link_queue: false,
     is_in_outage: true,
     denial_age: None,

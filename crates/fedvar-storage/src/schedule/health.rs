@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fedvar_protocol::file::PinnedObject;
+use fedvar_protocol::task::WorkClass;
 use tokio::time::Instant;
 
 use super::breaker::MIN_SUSPECT_COUNT;
 use super::slowness::{MIN_SLOW_LATENCY, Slowness};
+use super::throughput::Throughput;
 
 /// A response is overdue after this time plus [`OVERDUE_FACTOR`] times the site's median latency.
 const MIN_OVERDUE_TIME: Duration = Duration::from_millis(500);
@@ -40,11 +42,14 @@ pub(crate) struct SiteHealth {
     /// By path, the registered objects whose reads have failed. A probe of one checks its version.
     pub failed_objects: BTreeMap<String, PinnedObject>,
     pub(super) slowness: Slowness,
+    pub throughput: Throughput,
     /// The highest number of an answered request, and its latency.
     latest_answer: (u64, Duration),
     straggler_credit: u32,
     /// The latest time at which an interactive read had waited long for a permit or for the link.
     delayed_read_time: Option<Instant>,
+    /// The same for the other classes.
+    delayed_bulk_read_time: Option<Instant>,
     /// The failures since the last valid response, and the latest of them.
     failure_count: usize,
     pub last_error: Option<String>,
@@ -91,8 +96,10 @@ impl SiteHealth {
     }
 
     /// The latest response shows that a site has become slow before the median does.
-    pub fn record_delayed_read(&mut self, now: Instant) {
-        if !self.slowness.is_raised(self.latest_answer.1) {
+    pub fn record_delayed_read(&mut self, class: WorkClass, now: Instant) {
+        if class != WorkClass::Interactive {
+            self.delayed_bulk_read_time = Some(now);
+        } else if !self.slowness.is_raised(self.latest_answer.1) {
             self.delayed_read_time = Some(now);
         }
     }
@@ -101,6 +108,12 @@ impl SiteHealth {
     pub fn is_backlogged(&self, now: Instant) -> bool {
         let has_delayed_read = self.delayed_read_time.is_some_and(|time| now < time + BACKLOG_LIFETIME);
         self.slowness.may_have_link_queue(now) || (has_delayed_read && self.get_slow_latency().is_none())
+    }
+
+    /// Returns whether reads of any class wait for the site, while it sends data.
+    pub fn is_advancing(&self, now: Instant) -> bool {
+        let has_bulk_queue = self.delayed_bulk_read_time.is_some_and(|time| now < time + BACKLOG_LIFETIME);
+        (has_bulk_queue || self.is_backlogged(now)) && self.throughput.is_advancing()
     }
 
     pub fn get_overdue_time(&self) -> Duration {

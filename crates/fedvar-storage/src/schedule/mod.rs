@@ -9,6 +9,7 @@ mod idle;
 mod latency;
 mod quota;
 mod slowness;
+mod throughput;
 mod window;
 
 use std::collections::BTreeMap;
@@ -284,6 +285,7 @@ impl Schedule {
         SiteCondition {
             is_failing,
             is_backlogged: !is_failing && self.health.is_backlogged(now),
+            is_advancing: !is_failing && self.health.is_advancing(now),
             may_have_link_queue: !is_failing && self.health.slowness.may_have_link_queue(now),
             is_open: self.breakers.is_site_open(state),
             is_slow: self.health.get_slow_latency().is_some(),
@@ -292,10 +294,10 @@ impl Schedule {
         }
     }
 
-    /// Records an interactive read of `path` that has waited long for a permit or for its body, unless a fault explains that.
-    pub fn record_delayed_read(&mut self, path: &str, now: Instant) {
+    /// Records a read of `path` that has waited long for a permit or for its body, unless a fault explains that.
+    pub fn record_delayed_read(&mut self, path: &str, class: WorkClass, now: Instant) {
         if !self.is_failing_object(path, now) {
-            self.health.record_delayed_read(now);
+            self.health.record_delayed_read(class, now);
         }
     }
 
@@ -583,7 +585,10 @@ impl Schedule {
         let (Some(path), state) = (path, self.get_state(now)) else { return };
         match observation {
             Observation::Nothing => self.breakers.cancel_request(path, start.number),
-            Observation::Data => self.breakers.record_data(path, start, true, state),
+            Observation::Data => {
+                self.health.throughput.read_count += 1;
+                self.breakers.record_data(path, start, true, state);
+            }
             Observation::Absence => self.breakers.record_data(path, start, false, state),
             Observation::ErrorResponse(mut failure) | Observation::NoResponse(mut failure) => {
                 let max_delay = if self.site.stale_if_error_ms > 0 { MAX_STALE_RETRY_AFTER } else { MAX_RETRY_AFTER };
@@ -607,6 +612,8 @@ impl Schedule {
         let state = self.get_state(now);
         self.breakers.advance_time(state);
         self.health.slowness.record_silence(self.breakers.get_site_silence(state));
+        self.health.throughput.update_rates(now);
+        self.health.slowness.record_throughput(self.health.throughput.bytes_per_second, now);
         self.active_counts_by_duration.retain(|_, count| *count > 0);
         self.idle_connections.close_expired(self.count_free_permits(), now);
     }

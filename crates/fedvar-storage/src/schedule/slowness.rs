@@ -1,11 +1,14 @@
 //! Tells a site that is slow from one whose link the readers themselves fill (journal/site-backlog.md).
 //!
 //! Both have a raised latency. A site that becomes slow is silent for about that long, whereas a full link never is.
-//! Without such a silence, the coordinators send fewer tasks. The site is slow if that does not lower its latency.
+//! Without such a silence, the coordinators send fewer tasks. The site is slow if that lowers its throughput, but
+//! not its latency.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
+
+use super::throughput::MIN_BYTES_PER_SECOND;
 
 /// A latency is raised at this value, or at [`SLOWDOWN_FACTOR`] times the usual one and [`MIN_SLOW_LATENCY`].
 const SLOW_LATENCY: Duration = Duration::from_secs(1);
@@ -19,6 +22,21 @@ const SILENCE_FACTOR: u32 = 3;
 const TRIAL_DURATION: Duration = Duration::from_secs(4);
 /// The responses from a draining queue take longer and longer, so a median of this factor starts the trial again.
 const GROWTH_FACTOR: f64 = 1.5;
+/// While the throughput keeps this share of that at the start of a trial, earlier tasks can still fill the link.
+const MIN_THROUGHPUT_SHARE: f64 = 0.5;
+/// By then, the longest timeout has ended those tasks.
+const MAX_DRAINING_TIME: Duration = Duration::from_secs(120);
+
+/// The time in which the coordinators send fewer tasks, because no silence explains a raised median.
+#[derive(Clone, Copy)]
+struct Trial {
+    median_latency: Duration,
+    start_time: Instant,
+    /// From then, the latency counts as the site's own.
+    end_time: Instant,
+    /// At `start_time`.
+    bytes_per_second: f64,
+}
 
 #[derive(Default)]
 pub(super) struct Slowness {
@@ -27,8 +45,8 @@ pub(super) struct Slowness {
     usual_latency: Option<(Duration, Instant)>,
     /// Since the latency was last normal.
     max_silence: Duration,
-    /// The median that no silence explains, and the time from which it counts as the site's own.
-    trial: Option<(Duration, Instant)>,
+    bytes_per_second: f64,
+    trial: Option<Trial>,
 }
 
 impl Slowness {
@@ -46,6 +64,16 @@ impl Slowness {
         self.max_silence = self.max_silence.max(silence);
     }
 
+    pub fn record_throughput(&mut self, bytes_per_second: f64, now: Instant) {
+        self.bytes_per_second = bytes_per_second;
+        if let Some(trial) = &mut self.trial
+            && now < trial.end_time.min(trial.start_time + MAX_DRAINING_TIME)
+            && bytes_per_second >= MIN_BYTES_PER_SECOND.max(MIN_THROUGHPUT_SHARE * trial.bytes_per_second)
+        {
+            trial.end_time = trial.end_time.max(now + TRIAL_DURATION);
+        }
+    }
+
     /// `median` includes `latency`.
     pub fn record_latency(&mut self, latency: Duration, median: Duration, now: Instant) {
         self.median_latency = Some(median);
@@ -57,14 +85,17 @@ impl Slowness {
         }
         if !self.is_raised(median) || median <= SILENCE_FACTOR * self.max_silence {
             self.trial = None;
-        } else if self.trial.is_none_or(|(earlier, _)| median > earlier.mul_f64(GROWTH_FACTOR)) {
-            self.trial = Some((median, now + median + TRIAL_DURATION));
+        } else if self.trial.is_none_or(|trial| median > trial.median_latency.mul_f64(GROWTH_FACTOR)) {
+            let (start_time, bytes_per_second) =
+                self.trial.map_or((now, self.bytes_per_second), |trial| (trial.start_time, trial.bytes_per_second));
+            let end_time = now + median + TRIAL_DURATION;
+            self.trial = Some(Trial { median_latency: median, start_time, end_time, bytes_per_second });
         }
     }
 
     /// Returns whether the latency is raised, and the readers' own requests can be the cause.
     pub fn may_have_link_queue(&self, now: Instant) -> bool {
-        self.trial.is_some_and(|(_, end)| now < end)
+        self.trial.is_some_and(|trial| now < trial.end_time)
     }
 
     /// Returns the median latency if the site is slow. It excludes the wait for a permit.

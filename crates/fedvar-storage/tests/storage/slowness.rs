@@ -103,6 +103,53 @@ async fn full_link_makes_a_site_backlogged_instead_of_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn site_is_not_slow_while_earlier_tasks_keep_its_link_full() {
+    let site = ModelSite::with_latency(30);
+    site.0.lock().bytes_per_second = 1e6;
+    let (storage, reader) = open_reader(site);
+    time_reads(&reader, 100, 50, 10_000, INTERACTIVE).await;
+    let _load = start_load(&reader, 150, 10_000, INTERACTIVE);
+    sleep(Duration::from_secs(3)).await;
+    for second in 3..60 {
+        let condition = get_condition(&storage);
+        assert!(condition.is_backlogged && condition.is_advancing && !condition.is_slow, "{second} s: {condition:?}");
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_advances_with_short_reads_but_not_with_trickling_ones() {
+    let (short, trickling) = (Duration::from_millis(150), Duration::from_secs(20));
+    let actions = [(Action::Respond(short), true), (Action::StallBody(trickling), false)];
+    for ((action, is_advancing), context) in actions.into_iter().flat_map(|case| [(case, INTERACTIVE), (case, SCAN)]) {
+        let site = ModelSite::with_latency(150);
+        let storage = create_storage(&StorageTuning::default(), site.clone());
+        let reader = grant_permits(&storage, &build_model_site(10), 3, Duration::from_secs(3_600));
+        time_reads(&reader, 20, 5, 1, INTERACTIVE).await;
+        site.set_action(action);
+        let _load = start_load(&reader, 100, 1, context);
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(get_condition(&storage).is_advancing, is_advancing);
+    }
+}
+
+/// The load falls to a tenth once the reader reports the queue, as the coordinators' limit would make it.
+#[tokio::test(start_paused = true)]
+async fn site_whose_throughput_falls_with_the_load_is_slow() {
+    let start_time = Instant::now();
+    let site = ModelSite::new(move || Action::Respond((start_time.elapsed() / 10).min(Duration::from_millis(500))));
+    let (storage, reader) = open_reader(site);
+    let sample_conditions = async {
+        sleep(Duration::from_secs(6)).await;
+        assert!(get_condition(&storage).may_have_link_queue);
+        sleep(Duration::from_secs(7)).await;
+        assert_eq!(get_condition(&storage), SiteCondition { is_slow: true, ..SiteCondition::default() });
+    };
+    let offer_reads = |read_count, rate| time_reads(&reader, read_count, rate, 10_000, INTERACTIVE);
+    tokio::join!(offer_reads(200, 10), offer_reads(540, 90), sample_conditions);
+}
+
+#[tokio::test(start_paused = true)]
 async fn site_whose_latency_rises_gradually_is_slow_once_that_has_lasted() {
     let start_time = Instant::now();
     let site = ModelSite::new(move || Action::Respond((start_time.elapsed() / 10).min(Duration::from_secs(1))));

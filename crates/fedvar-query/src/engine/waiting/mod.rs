@@ -162,6 +162,7 @@ impl QueryEngine {
         let time_unix_ms = self.0.ledger.get_unix_time_ms();
         Ok(Round {
             timeout: Duration::ZERO,
+            remaining_time: Duration::ZERO,
             time_unix_ms,
             is_final: false,
             blocked_sites: BTreeSet::new(),
@@ -235,7 +236,7 @@ impl QueryEngine {
             false => timeout.max(needed_time).min(remaining_time.max(MIN_ROUND_TIMEOUT)),
         };
         let blocked_sites = if is_final { blocked_sites.final_round } else { blocked_sites.regular_round };
-        let round = Round { timeout, is_final, blocked_sites, ..self.load_round(record).await? };
+        let round = Round { timeout, remaining_time, is_final, blocked_sites, ..self.load_round(record).await? };
         let query = self.create_running_query(record.id, stored_request, plan, age, permit);
         let round = query.round.get_or_init(|| round);
         let Some(registration) = self.register_query(&query) else { return Ok(RoundEnd::default()) };
