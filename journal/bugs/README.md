@@ -355,6 +355,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [limits-107-slow-at-a-low-median](limits-107-slow-at-a-low-median.md): The status called a site slow at a median of 37 ms, and healthy at 8 s
 - [limits-108-move-without-a-reader](limits-108-move-without-a-reader.md): A hung site with a cap of 1 could not be moved for 51 s
 - [limits-108-unused-byte-rate](limits-108-unused-byte-rate.md): A site sends only 68 to 84% of its byte rate beside small queries
+- [limits-109-progress-without-an-ended-task](limits-109-progress-without-an-ended-task.md): limits-109: the service's own load still made a healthy site incomplete
 - [loss-1-append-after-rewrite](loss-1-append-after-rewrite.md): An append after a rewrite damaged every copy of a segment
 - [loss-2-read-errors](loss-2-read-errors.md): Read errors deleted intact results, and other errors went unnoticed
 - [loss-3-large-backup](loss-3-large-backup.md): A large backup could not be restored
@@ -456,3 +457,6 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [watches-109-event-ids](watches-109-event-ids.md): watches-109: after a restore, new events took the IDs of delivered ones
 - [watches-110-slow-site-stops-watch](watches-110-slow-site-stops-watch.md): watches-110: one site's byte rate stopped a watch at every site
 - [watches-111-waiting-query-too-large](watches-111-waiting-query-too-large.md): watches-111: a waiting query failed against 600 s when its site resumed
+- [watches-112-withdrawal-hides-a-rise](watches-112-withdrawal-hides-a-rise.md): watches-112: a withdrawal hid a new carrier, in three more ways
+- [watches-113-hidden-hit-returns](watches-113-hidden-hit-returns.md): watches-113: a withdrawal gave a false event for a hit without a count
+- [watches-114-evaluation-never-ends](watches-114-evaluation-never-ends.md): watches-114: a watch timed out at every evaluation, and a waiting query in every round

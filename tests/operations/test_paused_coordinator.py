@@ -5,7 +5,6 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import urllib3
 from support.federation import format_snv, start_federation
 from support.polling import wait_until
 
@@ -15,9 +14,7 @@ DEFAULT_TIMEOUT_S = 10
 def test_healthy_site_is_complete_after_a_pause_of_the_coordinator(tmp_path):
     with start_federation(tmp_path) as federation:
         federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
-        behavior_url = f"{federation.control_urls['a']}/behavior"
-        behavior = urllib3.request("GET", behavior_url).json() | {"latency_median_ms": 3000, "latency_p99_ms": 3000}
-        assert urllib3.request("PUT", behavior_url, json=behavior).status < 300
+        federation.set_latency(3)
         # The worker is paused too, as on a suspended machine, so that no reply races with the deadline.
         nodes = federation.get_nodes("coordinator") + federation.get_nodes("worker")
         with ThreadPoolExecutor() as pool:

@@ -21,18 +21,12 @@ def network(federation):
         yield Network(federation)
 
 
-def set_latency(network, site, latency_s):
-    url = f"{network.federation.control_urls[site]}/behavior"
-    latencies = {"latency_median_ms": latency_s * 1000, "latency_p99_ms": latency_s * 1000}
-    assert urllib3.request("PUT", url, json=urllib3.request("GET", url).json() | latencies).status < 300
-
-
 def set_paused(network, site, is_paused):
     network.service.administer("PATCH", f"/v1/sites/{site}", {"paused": is_paused})
 
 
 def test_catalog_version_does_not_fall_after_a_poll(network):
-    set_latency(network, "a", 3)
+    network.federation.set_latency(3, "a")
     query_id = network.submit_query()
     wait_until(lambda: network.federation.get_counters()["concurrency"] > 0)
     network.federation.add_dataset(network.federation.write_vcf("c", "c1", [format_snv(100)]), site_id="b")
@@ -45,14 +39,14 @@ def test_part_is_stored_while_another_site_is_being_read(network):
     def count_sent_bytes():
         return urllib3.request("GET", f"{network.federation.control_urls['b']}/counters").json()["byte_count"]
 
-    set_latency(network, "b", 9)
+    network.federation.set_latency(9, "b")
     byte_count, query_id = count_sent_bytes(), network.submit_query()
     network.wait_for_part(query_id, "a")
     assert count_sent_bytes() == byte_count
     [coordinator] = network.federation.get_nodes("coordinator")
     kill_node(coordinator)
     network.keep_up("b")
-    set_latency(network, "b", 0)
+    network.federation.set_latency(0, "b")
     with restart_node(coordinator):
         assert network.wait_for_end(query_id)["result"]["carrier_count"] == 3
 
@@ -66,7 +60,7 @@ def test_resumed_executor_leaves_the_parts_of_its_successor(tmp_path):
         federation.add_dataset(federation.write_vcf("c", "c1", [format_snv(100)]), site_id="c")
         for site in "ac":
             set_paused(network, site, True)
-        set_latency(network, "b", 2)
+        network.federation.set_latency(2, "b")
         query_id = network.submit_query()
         first_url, *other_urls = network.service.urls
 

@@ -5,7 +5,6 @@ import time
 from contextlib import ExitStack
 
 import pytest
-import urllib3
 from playwright.sync_api import expect
 from support.browser import search_target, sign_in
 from support.cluster import kill_node, restart_node
@@ -63,10 +62,8 @@ def test_paused_site_is_awaited_and_keeps_its_part(network):
 
 
 def test_slow_site_does_not_delay_the_next_round_of_another(network):
-    latency_s, behavior_url = 8, f"{network.federation.control_urls['a']}/behavior"
-    latencies = {"latency_median_ms": latency_s * 1000, "latency_p99_ms": latency_s * 1000}
-    behavior = urllib3.request("GET", behavior_url).json() | latencies
-    assert urllib3.request("PUT", behavior_url, json=behavior).status < 300
+    latency_s = 8
+    network.federation.set_latency(latency_s)
     network.service.administer("PATCH", "/v1/sites/b", {"paused": True})
     query_id = network.submit_query()
     network.wait_for_part(query_id, "a")

@@ -45,6 +45,11 @@ class Federation:
         url, headers = f"{self.control_urls[site_id]}/fault", {"Content-Type": "application/json"}
         assert urllib3.request("PUT", url, body="null", headers=headers).status < 300
 
+    def set_latency(self, latency_s, site_id="a"):
+        url = f"{self.control_urls[site_id]}/behavior"
+        latencies = {"latency_median_ms": latency_s * 1000, "latency_p99_ms": latency_s * 1000}
+        assert urllib3.request("PUT", url, json=urllib3.request("GET", url).json() | latencies).status < 300
+
     def get_counters(self):
         return urllib3.request("GET", f"{self.control_urls['a']}/counters").json()
 

@@ -44,7 +44,7 @@ def test_watches_and_waiting_queries_go_on(tmp_path):
         register_assembly(2)
         wait_for_evaluation()
         events = call_api("GET", "/v1/watch-events")["events"]
-        assert events == [event | {"kind": "carriers"} for event in expected["events"]]
+        assert events == [event | {"kind": "carriers", "datasets": []} for event in expected["events"]]
 
         register_carriers(3)
         path = f"/v1/watch-events?cursor={events[-1]['id']}"

@@ -170,6 +170,99 @@ def test_new_carrier_beside_a_withdrawal_gives_an_event(members):
     assert members.wait_for_events(1) == [("a", None, 0, 1)]
 
 
+def test_fall_in_another_dataset_does_not_hide_a_new_carrier(members):
+    members.register_carriers(1, dataset="old")
+    client, token_id = members.create_client("away")
+    members.create_watch(FIRST, client)
+    # Without a token, the owner's evaluations are skipped.
+    members.delete_resource(f"tokens/{token_id}")
+    members.register_carriers(1, dataset="new")
+    members.register_carriers(0, dataset="old")
+    client, _ = members.create_client("away")
+    assert members.wait_for_events(1, client=client) == [("a", None, 1, 2)]
+
+
+def test_watch_that_cannot_count_the_withdrawals_alone_has_an_error(members):
+    """The edited sheet makes the old data unusable for `people`."""
+
+    def register_people(withdrawn_name, cohorts):
+        names = [f"{cohort}{index}" for cohort in cohorts for index in range(9)]
+        rows = [f"{name} {'yes' if name == withdrawn_name else 'no'} north" for name in names]
+        members.federation.write_table("sheet.tsv", "sample withdrawn clinic", *rows)
+        files = [{"path": paths[cohort]} for cohort in cohorts]
+        fields = {"files": files, "samples_path": "sheet.tsv", "queryable_columns": ["clinic"]}
+        members.register_carriers(0, dataset="cohorts", **fields)
+
+    def write_cohort(cohort):
+        records = [format_snv(300, " ".join(["0/1"] + ["0/0"] * 8))]
+        return members.federation.write_vcf(cohort, " ".join(f"{cohort}{index}" for index in range(9)), records)
+
+    paths = {cohort: write_cohort(cohort) for cohort in ("old", "new")}
+    register_people(None, ["old"])
+    for variant, options in (
+        ("chr1:300:A:G", {}),
+        *((f"chr1:{position}:A:G", {"people": {"clinic": ["north"]}}) for position in (300, 400)),
+    ):
+        members.create_watch(variant, **options)
+    register_people("old0", ["old", "new"])
+    assert members.wait_for_events(1) == [("a", None, 0, 1)]
+    wait_until(lambda: members.list_error_codes() == [None, "unseen_withdrawal", None])
+
+
+def test_repeated_registration_waits_until_the_watches_have_counted_its_withdrawals(members):
+    def build_registration(*rows):
+        sheet = members.federation.write_table(f"sheet{len(rows)}.tsv", "sample withdrawn", *rows)
+        files = [{"path": f"{row.split()[0]}.vcf.gz"} for row in rows]
+        return {"site": "a", "assembly": "GRCh38", "whole_genome": True, "files": files, "samples_path": sheet.name}
+
+    for name, position in (("P1", 500), ("P2", 300), ("P3", 300)):
+        members.federation.write_vcf(name, name, [format_snv(position)])
+    members.service.register_resource("datasets/lab", build_registration("P1 no", "P2 no"))
+    watch_id = members.create_watch("chr1:300:A:G")
+    # The first evaluation of another watch keeps the owner waiting for site b.
+    members.federation.set_latency(6, "b")
+    post_watch(members, {"variant": FIRST})
+    body = build_registration("P1 no", "P2 yes", "P3 no")
+    members.service.send_request("PUT", "/v1/datasets/lab?wait=2", body, members.service.admin_token)
+    members.service.send_request("PUT", "/v1/datasets/lab?wait=2", body, members.service.admin_token)
+    members.federation.set_latency(0, "b")
+    assert members.wait_for_events(1, watch_id) == [("a", None, 0, 1)]
+
+
+def test_evaluation_that_outlasts_the_default_timeout_gives_an_event(members):
+    """With one permit, the reads of the new files take 12 s."""
+    client, token_id = members.create_client("away")
+    members.create_watch("chr1:300:A:G", client)
+    members.delete_resource(f"tokens/{token_id}")
+    paths = [members.federation.write_vcf(f"P{index}", f"P{index}", [format_snv(300)]) for index in range(40)]
+    members.register_carriers(0, dataset="people", files=[{"path": path} for path in paths])
+    members.service.administer("PATCH", "/v1/sites/a", {"max_concurrent_reads": 1})
+    members.federation.set_latency(0.3)
+    assert members.wait_for_events(1, client=members.create_client("away")[0]) == [("a", None, 0, 40)]
+
+
+def test_hit_that_a_withdrawal_hides_for_a_time_gives_no_event(members):
+    federation = members.federation
+    federation.write_vcf("P0", "P0", [format_snv(600)])
+    for name, position in (("P1", 300), ("P2", 400)):
+        federation.write_vcf(name, "", [f"chr1 {position} . A G . PASS ."])
+    federation.write_table("manifest.tsv", "path person", *(f"P{index}.vcf.gz P{index}" for index in range(3)))
+
+    def register_release(row):
+        federation.write_table("sheet.tsv", "sample withdrawn", row)
+        federation.run_command(
+            "summarize", "--manifest", "manifest.tsv", "--output", "summary", "--samples", "sheet.tsv"
+        )
+        members.register_carriers(0, dataset="lab", files=[], summary_path="summary", samples_path="sheet.tsv")
+
+    register_release("P0 no")
+    members.create_watch("chr1:300:A:G")
+    register_release("P2 yes")
+    members.wait_for_evaluation()
+    assert federation.run_query(variant="chr1:300:A:G")["result"]["verdict"] == "present"
+    assert members.client.list_watch_events() == []
+
+
 def test_site_that_is_too_slow_fails_only_its_own_counts(members):
     watch_id = members.create_watch("chr1")
     members.federation.add_dataset(write_large_vcf(members.federation), dataset_id="large", site_id="b")

@@ -21,9 +21,42 @@ pub struct Rise {
     pub datasets: Vec<Name>,
 }
 
+/// The state of a dataset in which it was counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataState {
+    /// Of all registrations so far.
+    pub withdrawal_count: u32,
+    /// Of the pinned files, without the sample sheet.
+    pub files_fingerprint: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredDatasetCounts")]
+pub struct DatasetCounts {
+    pub findings: EntryFindings,
+    pub state: Option<DataState>,
+}
+
+/// Version 0.4 stored only the second form.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredDatasetCounts {
+    Whole { findings: EntryFindings, state: Option<DataState> },
+    Findings(EntryFindings),
+}
+
+impl From<StoredDatasetCounts> for DatasetCounts {
+    fn from(stored: StoredDatasetCounts) -> Self {
+        match stored {
+            StoredDatasetCounts::Whole { findings, state } => Self { findings, state },
+            StoredDatasetCounts::Findings(findings) => Self { findings, state: None },
+        }
+    }
+}
+
 /// The datasets that have a finding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SiteCounts(BTreeMap<Name, EntryFindings>);
+pub struct SiteCounts(BTreeMap<Name, DatasetCounts>);
 
 /// The sum of one entry over a site's datasets.
 #[derive(Clone, Copy, Default)]
@@ -50,9 +83,9 @@ fn compare_uncounted_findings(previous: Finding, current: Finding) -> Option<Wat
     }
 }
 
-impl FromIterator<(Name, EntryFindings)> for SiteCounts {
-    fn from_iter<I: IntoIterator<Item = (Name, EntryFindings)>>(datasets: I) -> Self {
-        Self(datasets.into_iter().filter(|(_, findings)| !findings.is_empty()).collect())
+impl FromIterator<(Name, DatasetCounts)> for SiteCounts {
+    fn from_iter<I: IntoIterator<Item = (Name, DatasetCounts)>>(datasets: I) -> Self {
+        Self(datasets.into_iter().filter(|(_, counts)| !counts.findings.is_empty()).collect())
     }
 }
 
@@ -62,7 +95,7 @@ impl SiteCounts {
     }
 
     pub fn select_datasets(&self, is_selected: impl Fn(&Name) -> bool) -> Self {
-        self.0.iter().filter(|(id, _)| is_selected(id)).map(|(id, findings)| (id.clone(), findings.clone())).collect()
+        self.0.iter().filter(|(id, _)| is_selected(id)).map(|(id, counts)| (id.clone(), counts.clone())).collect()
     }
 
     pub fn add_datasets(&mut self, other: Self) {
@@ -71,8 +104,8 @@ impl SiteCounts {
 
     /// Takes the uncounted and the possible hits of `other`, and keeps its own counts.
     pub fn copy_uncounted_findings(&mut self, other: Self) {
-        for (id, findings) in other.0 {
-            let own_findings = self.0.entry(id).or_default();
+        for (id, DatasetCounts { findings, .. }) in other.0 {
+            let own_findings = &mut self.0.entry(id).or_default().findings;
             for (entry_index, finding) in findings {
                 let own = own_findings.entry(entry_index).or_default();
                 *own = Finding { carrier_count: own.carrier_count, ..finding };
@@ -80,9 +113,42 @@ impl SiteCounts {
         }
     }
 
+    /// Keeps the hits without a count that `earlier` has, for datasets that hide such evidence for a time.
+    pub fn keep_hidden_findings(&mut self, earlier: Self) {
+        for (id, DatasetCounts { findings, state }) in earlier.0 {
+            for (entry_index, finding) in findings {
+                if finding.has_uncounted_hit || finding.possible_count > 0 {
+                    let counts = self.0.entry(id.clone()).or_insert(DatasetCounts { state, ..Default::default() });
+                    let own = counts.findings.entry(entry_index).or_default();
+                    own.has_uncounted_hit |= finding.has_uncounted_hit;
+                    own.possible_count = own.possible_count.max(finding.possible_count.min(1));
+                }
+            }
+        }
+    }
+
+    fn get_finding(&self, id: &Name, entry_index: u32) -> Finding {
+        self.0.get(id).and_then(|counts| counts.findings.get(&entry_index)).copied().unwrap_or_default()
+    }
+
+    /// Returns whether a new carrier can have replaced a withdrawn one without a rise. That needs a dataset whose
+    /// withdrawals and files have both changed since `previous`.
+    pub fn may_hide_rise(&self, previous: &Self) -> bool {
+        self.0.iter().any(|(id, counts)| {
+            let states = previous.0.get(id).and_then(|earlier| earlier.state).zip(counts.state);
+            let has_no_rise = |(&entry_index, finding): (&u32, &Finding)| {
+                (1..=previous.get_finding(id, entry_index).carrier_count).contains(&finding.carrier_count)
+            };
+            states.is_some_and(|(earlier, current)| {
+                current.withdrawal_count > earlier.withdrawal_count
+                    && current.files_fingerprint != earlier.files_fingerprint
+            }) && counts.findings.iter().any(has_no_rise)
+        })
+    }
+
     fn sum_datasets(&self) -> BTreeMap<u32, Total> {
         let mut totals = BTreeMap::<_, Total>::new();
-        for (&entry_index, finding) in self.0.values().flatten() {
+        for (&entry_index, finding) in self.0.values().flat_map(|counts| &counts.findings) {
             let total = totals.entry(entry_index).or_default();
             total.carrier_count += u64::from(finding.carrier_count);
             total.has_uncounted_hit |= finding.has_uncounted_hit;
@@ -91,15 +157,19 @@ impl SiteCounts {
     }
 
     /// Returns at most one rise for each entry, of the most certain kind.
+    ///
+    /// One dataset's fall does not hide another's rise, because they can have been registered at different times.
     pub fn find_rises(&self, previous: &Self) -> Vec<Rise> {
         let (mut uncounted_kinds, mut risen_datasets) = (BTreeMap::new(), BTreeMap::<u32, Vec<Name>>::new());
-        for (id, findings) in &self.0 {
-            for (entry_index, &finding) in findings {
-                let earlier = previous.0.get(id).and_then(|findings| findings.get(entry_index));
-                let earlier = earlier.copied().unwrap_or_default();
+        let mut added_counts = BTreeMap::<u32, u64>::new();
+        for (id, counts) in &self.0 {
+            for (entry_index, &finding) in &counts.findings {
+                let earlier = previous.get_finding(id, *entry_index);
                 let uncounted_kind = compare_uncounted_findings(earlier, finding);
-                if uncounted_kind.is_some() || finding.carrier_count > earlier.carrier_count {
+                let added_count = finding.carrier_count.saturating_sub(earlier.carrier_count);
+                if uncounted_kind.is_some() || added_count > 0 {
                     risen_datasets.entry(*entry_index).or_default().push(id.clone());
+                    *added_counts.entry(*entry_index).or_default() += u64::from(added_count);
                 }
                 if let Some(kind) = uncounted_kind {
                     let entry = uncounted_kinds.entry(*entry_index).or_insert(kind);
@@ -109,10 +179,15 @@ impl SiteCounts {
         }
         let previous_totals = previous.sum_datasets();
         let find_rise = |(entry_index, total): (u32, Total)| {
-            let earlier = previous_totals.get(&entry_index).copied().unwrap_or_default();
-            let kind = match total.carrier_count > earlier.carrier_count {
-                true => WatchEventKind::Carriers,
-                false => *uncounted_kinds.get(&entry_index)?,
+            let mut earlier = previous_totals.get(&entry_index).copied().unwrap_or_default();
+            let kind = match added_counts.get(&entry_index).filter(|&&count| count > 0) {
+                Some(added_count) => {
+                    if total.carrier_count <= earlier.carrier_count {
+                        earlier.carrier_count = total.carrier_count - added_count;
+                    }
+                    WatchEventKind::Carriers
+                }
+                None => *uncounted_kinds.get(&entry_index)?,
             };
             Some(Rise {
                 entry_index,
@@ -140,19 +215,35 @@ mod tests {
     /// Each slice has the findings of the datasets `0`, `1` and so on.
     fn find_rise(previous: &[Finding], current: &[Finding]) -> Option<(WatchEventKind, Option<u64>, Option<u64>)> {
         let create_counts = |findings: &[Finding]| {
-            let datasets = findings.iter().enumerate();
-            SiteCounts::from_iter(datasets.map(|(index, &finding)| (index.to_string().into(), [(0, finding)].into())))
+            let datasets =
+                findings.iter().map(|&finding| DatasetCounts { findings: [(0, finding)].into(), state: None });
+            SiteCounts::from_iter(datasets.enumerate().map(|(index, counts)| (index.to_string().into(), counts)))
         };
         let rise = create_counts(current).find_rises(&create_counts(previous)).pop()?;
         Some((rise.kind, rise.previous_carrier_count, rise.carrier_count))
     }
 
     #[test]
-    fn only_a_higher_sum_is_a_rise_of_carriers() {
+    fn only_a_higher_count_of_a_dataset_is_a_rise_of_carriers() {
         let [one, two] = [1, 2].map(create_count);
-        assert_eq!(find_rise(&[two, one], &[one, two]), None);
+        assert_eq!(find_rise(&[two, one], &[one, one]), None);
+        assert_eq!(find_rise(&[two, one], &[one, two]), Some((WatchEventKind::Carriers, Some(2), Some(3))));
+        assert_eq!(find_rise(&[two], &[create_count(0), one]), Some((WatchEventKind::Carriers, Some(0), Some(1))));
         assert_eq!(find_rise(&[one, one], &[one, two]), Some((WatchEventKind::Carriers, Some(2), Some(3))));
         assert_eq!(find_rise(&[UNCOUNTED], &[one]), Some((WatchEventKind::Carriers, None, Some(1))));
+    }
+
+    #[test]
+    fn rise_can_be_hidden_only_by_new_withdrawals_beside_new_files() {
+        let create_counts = |(carrier_count, withdrawal_count, files_fingerprint)| {
+            let state = Some(DataState { withdrawal_count, files_fingerprint });
+            SiteCounts(
+                [("d".into(), DatasetCounts { findings: [(0, create_count(carrier_count))].into(), state })].into(),
+            )
+        };
+        let may_hide_rise = |current| create_counts(current).may_hide_rise(&create_counts((2, 5, 7)));
+        assert_eq!([(2, 6, 8), (1, 6, 8)].map(may_hide_rise), [true; 2]);
+        assert_eq!([(3, 6, 8), (0, 6, 8), (2, 5, 8), (2, 4, 8), (2, 6, 7)].map(may_hide_rise), [false; 5]);
     }
 
     #[test]

@@ -213,6 +213,30 @@ pub struct Status {
     /// Why the watch misses events although its query does not fail. A document has it as its `error`.
     #[serde(default)]
     pub warning: Option<QueryFailure>,
+    #[serde(default)]
+    pub unseen_withdrawal: Option<UnseenWithdrawal>,
+}
+
+/// The latest change of which [`crate::counts::SiteCounts::may_hide_rise`] held.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct UnseenWithdrawal {
+    pub site: Name,
+    pub time_ms: u64,
+}
+
+impl UnseenWithdrawal {
+    /// It cannot be resolved, so a document has it as its `error` for this long.
+    const REPORT_DURATION_MS: u64 = 7 * 86_400_000;
+
+    pub fn build_failure(self, now_ms: u64) -> Option<QueryFailure> {
+        let (site, time) = (self.site, format_time(self.time_ms));
+        let message = format!(
+            "site {site} had both withdrawals and new data at {time}, so a new carrier can have replaced a withdrawn \
+             one without an event"
+        );
+        (now_ms < self.time_ms + Self::REPORT_DURATION_MS)
+            .then(|| QueryFailure { code: "unseen_withdrawal".into(), message })
+    }
 }
 
 impl Status {

@@ -80,11 +80,20 @@ impl InputsPool {
     }
 }
 
+/// A site that has not answered a watch since it failed it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct SiteFailure {
+    /// That of the site's inputs at the latest failure.
+    pub fingerprint: u64,
+    /// The queries for which it lacked time.
+    pub unfinished_count: u32,
+}
+
 #[derive(Clone)]
 pub struct WatchProgress {
     pub inputs: WatchInputs,
-    /// By site number, the fingerprint at which that site has failed the watch.
-    pub failed_sites: BTreeMap<usize, u64>,
+    /// By site number.
+    pub failed_sites: BTreeMap<usize, SiteFailure>,
     /// Those at which the watch's query has failed.
     pub failed_inputs: Option<WatchInputs>,
     /// The end of its last turn. The watch that has waited for the longest is evaluated first.
@@ -104,6 +113,10 @@ pub struct Progress {
 }
 
 impl WatchProgress {
+    pub fn get_unfinished_count(&self, site_number: usize) -> u32 {
+        self.failed_sites.get(&site_number).map_or(0, |failure| failure.unfinished_count)
+    }
+
     pub fn get_retry_time(&self) -> Option<Instant> {
         self.failed_inputs.as_ref().map(|_| self.turn_time + FAILED_WATCH_RETRY_DELAY)
     }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use fedvar_ledger::Ledger;
 use fedvar_protocol::catalog::Catalog;
-use fedvar_protocol::dataset::Dataset;
+use fedvar_protocol::dataset::{Dataset, DatasetFiles};
+use fedvar_protocol::person_directory::PersonDirectory;
 use fedvar_protocol::{Name, codec};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::counts::DataState;
 use crate::format::SiteKey;
 
 pub fn list_erased_sites(ledger: &Ledger) -> BTreeSet<SiteKey> {
@@ -27,6 +29,17 @@ pub fn compute_fingerprint(value: &impl Serialize) -> u64 {
     u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
 }
 
+fn describe_data(files: &DatasetFiles) -> DataState {
+    let count_withdrawals = |directory: &PersonDirectory| {
+        directory.iter_withdrawn_people().count() as u32 + directory.withdrawals.unidentified_count
+    };
+    let objects = files.files.iter().map(|file| &file.data).chain(files.summary.iter().map(|summary| &summary.object));
+    DataState {
+        withdrawal_count: files.person_directory.as_ref().map_or(0, count_withdrawals),
+        files_fingerprint: compute_fingerprint(&Vec::from_iter(objects)),
+    }
+}
+
 #[derive(Clone, PartialEq, Eq, Serialize)]
 struct DatasetState {
     id: Name,
@@ -34,6 +47,9 @@ struct DatasetState {
     version: u64,
     /// Of the declarations of all its queryable columns, because each can change how the others are generalized.
     columns_fingerprint: u64,
+    /// It follows from `version`.
+    #[serde(skip)]
+    data: DataState,
 }
 
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -85,6 +101,10 @@ impl SiteVersion {
 
     fn find_dataset(&self, id: &Name) -> Option<&DatasetState> {
         self.datasets.binary_search_by_key(&id, |dataset| &dataset.id).ok().map(|index| &self.datasets[index])
+    }
+
+    pub fn get_data_state(&self, id: &Name) -> Option<DataState> {
+        self.find_dataset(id).map(|dataset| dataset.data)
     }
 
     pub fn has_dataset(&self, id: &Name) -> bool {
@@ -146,16 +166,23 @@ impl SiteVersions {
         let assemblies_fingerprint = compute_fingerprint(&catalog.assemblies);
         let column_fingerprints: BTreeMap<_, _> =
             catalog.columns.iter().map(|(name, declaration)| (name, compute_fingerprint(declaration))).collect();
-        let describe_dataset = |dataset: &&Arc<Dataset>| {
+        let describe_dataset = |dataset: &Dataset, earlier_site: Option<&Arc<SiteVersion>>| {
             let columns = Vec::from_iter(dataset.queryable_columns.iter().map(|name| column_fingerprints.get(name)));
             let columns_fingerprint = compute_fingerprint(&columns);
-            DatasetState { id: dataset.id.clone(), version: dataset.version, columns_fingerprint }
+            let earlier = earlier_site.and_then(|site| site.find_dataset(&dataset.id));
+            let data = match earlier.filter(|earlier| earlier.version == dataset.version) {
+                Some(earlier) => earlier.data,
+                None => describe_data(&catalog.dataset_files[&dataset.id]),
+            };
+            DatasetState { id: dataset.id.clone(), version: dataset.version, columns_fingerprint, data }
         };
         let sites = catalog.sites.values().map(|site| {
             let datasets = datasets.remove(&site.id).unwrap_or_default();
-            let states = Vec::from_iter(datasets.iter().map(describe_dataset));
+            let key = (site.id.clone(), site.incarnation);
+            let earlier_site = earlier.find_site(&key);
+            let states = Vec::from_iter(datasets.iter().map(|dataset| describe_dataset(dataset, earlier_site)));
             let version = SiteVersion {
-                key: (site.id.clone(), site.incarnation),
+                key,
                 is_paused: site.paused,
                 fingerprint: compute_fingerprint(&(&states, assemblies_fingerprint)),
                 datasets: states,
@@ -163,11 +190,7 @@ impl SiteVersions {
                 access_groups: datasets.iter().flat_map(|dataset| dataset.groups.clone()).collect(),
                 trusted_groups: datasets.iter().flat_map(|dataset| dataset.trusted_groups.clone()).collect(),
             };
-            earlier
-                .find_site(&version.key)
-                .filter(|other| ***other == version)
-                .cloned()
-                .unwrap_or_else(|| version.into())
+            earlier_site.filter(|other| ***other == version).cloned().unwrap_or_else(|| version.into())
         });
         Self { sites: sites.collect(), erased_sites }
     }

@@ -82,11 +82,17 @@ fn remove_derived_regions(echo: QueryRequest) -> QueryRequest {
     QueryRequest { regions: echo.regions.filter(|_| !has_other_target), ..echo }
 }
 
-fn read_document(records: &RecordSnapshot, owner: &str, definition: Definition) -> io::Result<WatchDocument> {
+fn read_document(
+    records: &RecordSnapshot,
+    owner: &str,
+    definition: Definition,
+    now_ms: u64,
+) -> io::Result<WatchDocument> {
     let key = Kind::Status.for_owner(owner).with_watch(definition.id).build();
     let status: Status = records.get_record(&key)?.0.unwrap_or_default();
     let Definition { id, label, created_at, query, request, .. } = definition;
     let error = status.error.or(status.warning).or_else(|| check_echo(&query).filter(|_| request.is_none()));
+    let error = error.or_else(|| status.unseen_withdrawal?.build_failure(now_ms));
     let query = remove_derived_regions(query);
     let state = if status.is_active { WatchState::Active } else { WatchState::Starting };
     Ok(WatchDocument { id: id.to_string(), owner: owner.into(), label, state, created_at, query, error })
@@ -151,14 +157,19 @@ enum CreationStep {
     Pending(Owner, RecordVersion),
 }
 
-fn check_creation(records: &RecordSnapshot, name: &Name, id: WatchId, key: Option<Digest>) -> io::Result<CreationStep> {
+fn check_creation(
+    records: &RecordSnapshot,
+    name: &Name,
+    (id, key): (WatchId, Option<Digest>),
+    now_ms: u64,
+) -> io::Result<CreationStep> {
     let earlier_id = match key {
         Some(digest) => records.get_record(&Kind::IdempotencyKey.for_owner(name).with_bytes(&digest).build())?.0,
         None => None,
     };
     if let Some(definition) = read_definition(records, name, earlier_id.unwrap_or(id))? {
         let digest = definition.request_digest;
-        return Ok(CreationStep::Exists(read_document(records, name, definition)?.into(), digest));
+        return Ok(CreationStep::Exists(read_document(records, name, definition, now_ms)?.into(), digest));
     }
     read_owner(records, name).map(|(owner, version)| CreationStep::Pending(owner, version))
 }
@@ -205,8 +216,9 @@ impl Watches {
         };
         let status = Status { baseline: Some(baseline), ..Status::default() };
         loop {
-            let owner_name = name.clone();
-            let step = self.ledger.read_records(move |records| check_creation(records, &owner_name, id, key_digest));
+            let (owner_name, now_ms) = (name.clone(), self.ledger.get_unix_time_ms());
+            let step =
+                self.ledger.read_records(move |records| check_creation(records, &owner_name, (id, key_digest), now_ms));
             let (owner, version) = match step.await? {
                 CreationStep::Exists(document, digest) if digest == request_digest => return Ok(*document),
                 CreationStep::Exists(..) => {
@@ -286,9 +298,10 @@ impl Watches {
 
     pub async fn get_watch(&self, user: &WatchUser, catalog: &Catalog, id: &str) -> Result<WatchDocument, QueryError> {
         let (id, owner) = self.authorize_watch(user, catalog, id).await?;
+        let now_ms = self.ledger.get_unix_time_ms();
         let read = move |records: &RecordSnapshot| {
             read_definition(records, &owner, id)?
-                .map(|definition| read_document(records, &owner, definition))
+                .map(|definition| read_document(records, &owner, definition, now_ms))
                 .transpose()
         };
         self.ledger.read_records(read).await?.ok_or_else(report_unknown_watch)
@@ -301,6 +314,7 @@ impl Watches {
         owner: Option<Name>,
         cursor: Option<&str>,
     ) -> Result<WatchList, QueryError> {
+        let now_ms = self.ledger.get_unix_time_ms();
         let parse_cursor = |cursor: &str| {
             let (id, name) =
                 cursor.split_once('-').filter(|(_, name)| owner.as_ref().is_none_or(|owner| owner == name))?;
@@ -323,7 +337,7 @@ impl Watches {
                 }
                 let owner: Name =
                     records.get_record(&Kind::WatchOwner.for_watch(definition.id).build())?.0.unwrap_or_default();
-                watches.push((definition.id, read_document(records, &owner, definition)?));
+                watches.push((definition.id, read_document(records, &owner, definition, now_ms)?));
             }
             Ok((watches, None))
         };

@@ -208,8 +208,10 @@ async fn validate_dataset(
         let outcome = commit_withdrawals(&state, catalog, id, sheet, &definition.source).await?;
         (catalog, *attempt.withdrawal_note.lock()) = (outcome.catalog, outcome.note);
         sheet_version = (!outcome.is_overtaken).then_some(catalog.version);
+        // An earlier attempt can have committed the withdrawals, and ended before the watches counted them.
+        withdrawal_version =
+            catalog.datasets.get(id).filter(|_| sheet.count_withdrawals() > 0).map(|active| active.version);
         if outcome.is_new_version {
-            withdrawal_version = Some(catalog.version);
             tracing::info!(dataset = %id, version = catalog.version, "committed withdrawals");
             tokio::spawn(record_withdrawal(state.clone(), catalog.datasets[id].clone(), arrival));
         }

@@ -15,6 +15,8 @@ use crate::plan::{Plan, Purpose, TargetForm};
 use crate::request::{StoredRequest, encode_redacted, replace_entries};
 use crate::{Findings, QueryError};
 
+const MAX_SUBQUERY_TIMEOUT: Duration = Duration::from_secs(3600);
+
 pub struct ResolvedRequest {
     pub normalized_request: QueryRequest,
     /// As the audit log would have it. A `target` that is a variant or a region is in the field of that name.
@@ -32,6 +34,8 @@ pub struct Subquery {
     pub checks_people_values: bool,
     /// Unless it is empty, the query fails if its variants resolve to others.
     pub expected_variants: Vec<String>,
+    /// Multiplies the default timeout, up to an hour.
+    pub timeout_factor: u32,
 }
 
 fn check_entries(plan: &Plan) -> Result<(), QueryError> {
@@ -69,7 +73,8 @@ impl QueryEngine {
     ///
     /// The audit log has the request with its own selection, because that of a subquery can tell where its hits are.
     pub async fn run_subquery(&self, subquery: Subquery, catalog: &Catalog) -> Result<Findings, QueryError> {
-        let Subquery { request, principal, dataset_ids, checks_people_values, expected_variants } = subquery;
+        let Subquery { request, principal, dataset_ids, checks_people_values, expected_variants, timeout_factor } =
+            subquery;
         let pool = &self.0.planning_queues.background_pool;
         let planning_permit = pool.acquire_permit(&principal.user, PlanSize::from_request(&request)).await?;
         let audited_request = StoredRequest { principal, request };
@@ -105,6 +110,7 @@ impl QueryEngine {
         plan.checks_people_values = checks_people_values;
         // Nobody waits for it, and a registration starts one for each user who has watches.
         plan.class = plan.class.max(WorkClass::Batch);
+        plan.timeout = plan.timeout.saturating_mul(timeout_factor).min(MAX_SUBQUERY_TIMEOUT);
         let request = encode_redacted(&audited_request, &plan.target.redacted_entries);
         let owner = audited_request.principal.user;
         let permit = self.0.admission.wait_for_admission(&owner, &plan, &self.0.directory).await?;

@@ -11,7 +11,16 @@ use crate::progress::get_site_inputs;
 impl Evaluation<'_> {
     /// Stores the counts of the sites that have answered. An error is that of the ledger.
     pub(super) async fn record_result(&mut self, batch: &Batch, result: BatchResult) -> Result<(), QueryError> {
-        let BatchResult { sites, findings, unanswered_sites, failed_sites, unusable_ids, error, warning } = result;
+        let BatchResult {
+            sites,
+            findings,
+            unanswered_sites,
+            failed_sites,
+            unfinished_sites,
+            unusable_ids,
+            error,
+            warning,
+        } = result;
         let error = error.map(Into::into);
         let mut progress = self.watches[batch.0[0].0].progress.clone();
         let mut inputs =
@@ -23,7 +32,11 @@ impl Evaluation<'_> {
             inputs[site.number] = Some(self.inputs[site.number].without_datasets(&unusable_ids, &self.groups));
             progress.failed_sites.remove(&site.number);
         }
-        progress.failed_sites.extend(failed_sites.into_iter().map(|number| (number, self.inputs[number].fingerprint)));
+        for number in failed_sites {
+            let failure = progress.failed_sites.entry(number).or_default();
+            failure.fingerprint = self.inputs[number].fingerprint;
+            failure.unfinished_count += u32::from(unfinished_sites.contains(&number));
+        }
         (progress.inputs, progress.failed_inputs) = (self.pool.share_inputs(inputs.into_iter()), None);
         let has_class = |class| unanswered_sites.values().any(|&other| other == class);
         if !has_class(FailureClass::Skipped) {

@@ -11,13 +11,15 @@ use futures::FutureExt;
 
 use super::Evaluation;
 use crate::batches::{Batch, DueSite, depends_on_all_sites, list_due_sites};
-use crate::progress::WatchInputs;
+use crate::progress::{WatchInputs, WatchProgress};
 use crate::sites::list_erased_sites;
 
 /// After this many consecutive failures of a site, one evaluation leaves its further ones to the next.
 const MAX_FAILURE_COUNT: u32 = 3;
 /// How often one batch halves the datasets of a site. That finds four unusable ones among 256.
 const MAX_DIVISION_COUNT: u32 = 32;
+/// Each query for which a site has lacked time multiplies the watch's next timeout by this.
+const TIMEOUT_FACTOR: u32 = 4;
 
 /// The consecutive failures of one site in one evaluation.
 #[derive(Clone, Copy, Default)]
@@ -36,6 +38,8 @@ pub(super) struct BatchResult {
     pub unanswered_sites: BTreeMap<usize, FailureClass>,
     /// The numbers of the sites that were asked and have failed, in any dataset.
     pub failed_sites: BTreeSet<usize>,
+    /// Those of them that have lacked time.
+    pub unfinished_sites: BTreeSet<usize>,
     /// The datasets whose counts stay as they are, although their site's other datasets can have answered.
     pub unusable_ids: BTreeSet<Name>,
     /// That of a site that is too slow for the query.
@@ -91,7 +95,8 @@ impl Evaluation<'_> {
         }
         let mut obstacles = BTreeMap::new();
         for number in sites.iter().filter(|site| !site.read_ids.is_empty()).map(|site| site.number) {
-            let has_failed = watch.progress.failed_sites.get(&number) == Some(&self.inputs[number].fingerprint);
+            let failure = watch.progress.failed_sites.get(&number);
+            let has_failed = failure.is_some_and(|failure| failure.fingerprint == self.inputs[number].fingerprint);
             if has_failed || !asks_all_sites {
                 obstacles.extend(self.find_obstacle(number, has_failed).map(|class| (number, class)));
             }
@@ -105,21 +110,34 @@ impl Evaluation<'_> {
         for version in numbers.map(|&number| &self.inputs[number].version).filter(|version| !version.is_paused) {
             self.progress.pending_sites.insert(version.key.0.clone());
         }
-        result.warning =
-            self.describe_gaps(&result, is_interdependent).or_else(|| check_selection(&request, &self.catalog));
+        let gap = self.describe_gaps(&result, &self.watches[batch.0[0].0].progress, is_interdependent);
+        result.warning = gap.or_else(|| check_selection(&request, &self.catalog));
         if let Some(&class) = result.unanswered_sites.values().next().filter(|_| is_interdependent) {
             result.sites.iter().for_each(|site| _ = result.unanswered_sites.entry(site.number).or_insert(class));
         }
         Ok(result)
     }
 
-    fn describe_gaps(&self, result: &BatchResult, is_interdependent: bool) -> Option<QueryFailure> {
+    fn describe_gaps(
+        &self,
+        result: &BatchResult,
+        progress: &WatchProgress,
+        is_interdependent: bool,
+    ) -> Option<QueryFailure> {
         let mut awaited_sites = result.unanswered_sites.iter().filter(|(_, class)| **class != FailureClass::Skipped);
         let (code, message) = if let Some((&number, _)) = awaited_sites.next().filter(|_| is_interdependent) {
             let id = self.get_site_id(number);
             (
                 "incomplete_sites",
                 format!("max_carrier_frequency needs all sites, so no site gives an event until site {id} answers"),
+            )
+        } else if let Some(&number) =
+            result.unfinished_sites.iter().find(|&&number| progress.get_unfinished_count(number) > 0)
+        {
+            let id = self.get_site_id(number);
+            (
+                "incomplete_sites",
+                format!("site {id} has repeatedly not answered in time, and gives no event until it does"),
             )
         } else {
             let id = result.unusable_ids.first()?;
@@ -146,7 +164,10 @@ impl Evaluation<'_> {
             if reads.is_empty() {
                 continue;
             }
+            let progress = &self.watches[batch.0[0].0].progress;
+            let unfinished_counts = reads.iter().map(|&(number, _)| progress.get_unfinished_count(number));
             let subquery = Subquery {
+                timeout_factor: TIMEOUT_FACTOR.saturating_pow(unfinished_counts.max().unwrap_or(0)),
                 request: request.clone(),
                 principal: self.build_principal(),
                 dataset_ids: reads.iter().flat_map(|(_, ids)| ids.iter().cloned()).collect(),
@@ -168,6 +189,7 @@ impl Evaluation<'_> {
             for (number, mut ids) in reads {
                 let Some(&class) = failures.get(&number) else { continue };
                 result.failed_sites.extend((class != FailureClass::Skipped).then_some(number));
+                result.unfinished_sites.extend((class == FailureClass::Unfinished).then_some(number));
                 let division_count = division_counts.entry(number).or_default();
                 if class != FailureClass::UnusableData || !can_divide {
                     result.unanswered_sites.insert(number, class);

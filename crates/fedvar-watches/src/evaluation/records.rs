@@ -11,9 +11,11 @@ use tokio::time::Instant;
 
 use super::Evaluation;
 use crate::batches::{Batch, DueSite};
-use crate::counts::{EntryFindings, Rise, SiteCounts};
+use crate::counts::{DatasetCounts, EntryFindings, Rise, SiteCounts};
 use crate::events::format_event_id;
-use crate::format::{Definition, Kind, Notification, SiteKey, SiteProgress, StoredEvent, format_time};
+use crate::format::{
+    Definition, Kind, Notification, SiteKey, SiteProgress, StoredEvent, UnseenWithdrawal, format_time,
+};
 use crate::progress::find_common_fingerprints;
 use crate::store::{MAX_REMOVAL_COUNT, remove_event};
 
@@ -61,6 +63,10 @@ impl Evaluation<'_> {
             for transaction in self.service.ledger.read_records(plan_removals).await? {
                 self.service.ledger.commit_records(transaction).await?;
             }
+            let id = &self.progress.sites[number].0.0;
+            for watch in &mut self.watches {
+                watch.is_changed |= watch.status.unseen_withdrawal.take_if(|unseen| unseen.site == id).is_some();
+            }
             (self.progress.sites[number], self.is_progress_due) = (SiteProgress(SiteKey::default(), None), true);
             self.commit_changes().await?;
         }
@@ -97,12 +103,19 @@ impl Evaluation<'_> {
         let is_current = |id: &Name| site.outdated_ids.as_ref().is_some_and(|ids| !ids.contains(id));
         let is_kept = |id: &Name| version.has_dataset(id) && (is_current(id) || unusable_ids.contains(id));
         let unread_ids = Vec::from_iter(site.read_ids.iter().filter(|id| unusable_ids.contains(*id)).cloned());
+        let hides_evidence = |id: &&Name| self.catalog.datasets[*id].hides_uncounted_evidence();
+        let hiding_ids = Vec::from_iter(site.read_ids.iter().filter(hides_evidence).cloned());
         for ((entry_index, (watch_index, definition)), stored) in (0..).zip(&batch.0).zip(stored_counts) {
             let (entry_index, status) =
                 ((batch.0.len() > 1).then_some(entry_index), &self.watches[*watch_index].status);
-            let mut counts: SiteCounts =
-                datasets.iter().map(|&(id, entries)| (id.clone(), select_findings(entries, entry_index))).collect();
-            stored.iter().for_each(|stored| counts.add_datasets(stored.select_datasets(is_kept)));
+            let mut counts = SiteCounts::from_iter(datasets.iter().map(|&(id, entries)| {
+                let (findings, state) = (select_findings(entries, entry_index), version.get_data_state(id));
+                (id.clone(), DatasetCounts { findings, state })
+            }));
+            if let Some(stored) = &stored {
+                counts.add_datasets(stored.select_datasets(is_kept));
+                counts.keep_hidden_findings(stored.select_datasets(|id| hiding_ids.contains(id)));
+            }
             let baseline = status.baseline.as_ref().expect("an evaluation gives each watch a baseline");
             let is_in_baseline = |id: &Name| baseline.includes_dataset(&self.catalog, id);
             let is_first_answer = |id: &Name| stored.is_none() || status.unread_datasets.contains(id);
@@ -130,6 +143,10 @@ impl Evaluation<'_> {
                 self.transaction.remove_record(build_key(definition.id));
             }
             let watch = &mut self.watches[*watch_index];
+            if counts.may_hide_rise(&previous) {
+                let time_ms = self.service.ledger.get_unix_time_ms();
+                watch.status.unseen_withdrawal = Some(UnseenWithdrawal { site: version.key.0.clone(), time_ms });
+            }
             watch.status.answered_sites.insert(number);
             if is_whole {
                 watch.status.inspected_sites.insert(number);
