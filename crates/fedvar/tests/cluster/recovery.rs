@@ -277,22 +277,31 @@ async fn majority_beyond_repair_gives_503_and_names_the_remedy() {
 async fn commands_replace_coordinators_while_the_cluster_serves() {
     let mut fixture = Fixture::start().await;
     fixture.run_queries(&fixture.test.client.clone()).await;
-    let mut replacements = Vec::new();
+    let (mut replacements, mut peers, mut third_process) = (Vec::new(), vec![fixture.get_rpc_address(2)], None);
     for old_index in 0..2 {
         let (process, address, client) = fixture.spawn_coordinator();
         let add =
             async || fixture.test.run_command(&["admin", "coordinator", "add", &address, "--non-voter"]).await.0 == 0;
         wait_until("the new coordinator is a member", add).await;
         fixture.run_queries(&client).await;
+        peers.push(address.clone());
+        let arguments = ["admin", "coordinator", "replace", &fixture.get_rpc_address(old_index), &address];
         if old_index == 0 {
             fixture.test.cluster.kill_node(old_index).await;
+        } else {
+            // The first `--peers` would list only one of the three voters.
+            let (exit_code, _, stderr) = fixture.test.run_command(&arguments).await;
+            assert!(exit_code != 0 && stderr.contains("restart it with --peers"), "exit code {exit_code}: {stderr}");
+            fixture.test.cluster.stop_node(2).await;
+            third_process = Some(fixture.spawn_with_peers(2, peers.join(",")));
+            let client = fixture.test.client.with_coordinator(2);
+            wait_until("it serves", async || client.get_collection::<serde_json::Value>("sites").await.is_ok()).await;
         }
-        fixture.run_admin_command(&["coordinator", "replace", &fixture.get_rpc_address(old_index), &address]).await;
+        fixture.run_admin_command(&arguments[1..]).await;
         replacements.push((process, client));
     }
-    for old_index in 1..3 {
-        fixture.test.cluster.kill_node(old_index).await;
-    }
+    fixture.test.cluster.kill_node(1).await;
+    third_process.unwrap().kill().await.unwrap();
     for (_, client) in &replacements {
         fixture.run_queries(client).await;
         fixture.assert_answers(client).await;
