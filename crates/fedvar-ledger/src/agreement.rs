@@ -222,10 +222,15 @@ impl Node {
         };
         let is_member = |address| membership.nodes().next().is_none() || find_node_id(&membership, address).is_some();
         let peers = samples.peers.iter().filter(|(address, _)| is_member(address));
-        let clocks =
-            peers.map(|(_, sample)| samples.estimate_peer_clock(sample).unwrap_or(previous_ms)).chain([own_time_ms]);
+        let mut clocks =
+            Vec::from_iter(peers.map(|(_, sample)| samples.estimate_peer_clock(sample).unwrap_or(previous_ms)));
+        // A node that catches up can pass a membership without any peer that it has reached.
+        if clocks.is_empty() && membership.nodes().count() > 1 {
+            return previous_ms;
+        }
+        clocks.push(own_time_ms);
         // Of an even number of clocks, the middle one that has not stepped counts.
-        let [earlier_ms, later_ms] = find_middle_values(clocks.collect());
+        let [earlier_ms, later_ms] = find_middle_values(clocks);
         let time_ms = std::cmp::min_by_key(earlier_ms, later_ms, |time_ms| time_ms.abs_diff(previous_ms));
         // Storing `previous_ms` again would drop a fraction of a millisecond in each call.
         if time_ms != previous_ms {

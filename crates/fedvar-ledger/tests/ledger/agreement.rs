@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use fedvar_ledger::{LedgerConfig, WallClock};
+use fedvar_ledger::{LedgerConfig, MemberRole, WallClock};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
@@ -45,6 +45,20 @@ async fn one_clock_does_not_move_the_time_of_any_node() {
         sleep(Duration::from_secs(5)).await;
         assert_days(&cluster);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn own_clock_does_not_decide_beside_a_member_that_was_never_reached() {
+    let (mut cluster, days) = start_with_adjustable_days(3, Instant::now()).await;
+    cluster[0].results.add_member(&get_address(0), MemberRole::NonVoter).await.unwrap();
+    cluster.stop_node(0).await;
+    days[2].store(500, Ordering::Relaxed);
+    cluster.stop_node(2).await;
+    cluster.start_node(2).await;
+    cluster.wait_until_ready().await;
+    cluster[2].results.remove_member(&get_address(1)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster[2].get_unix_time_ms() / DAY_MS, 1_000);
 }
 
 #[tokio::test(start_paused = true)]
