@@ -16,7 +16,7 @@ and after a repair had consumed the checkpoint. Without a state it reported only
 4. The same mistake existed for a lost log: one known loss was a minority, so an older disk beside it went unnoticed. A node now keeps the ID of its last applied entry outside its stores,
    and a voter whose vote is below a term that it has led counts as lost.
 
-**What remains.** An *emptied* disk beside an older copy, with a third voter that lags, equals two older copies, and has no fix unless the third has seen the older one lead later.
+**What remains.** An *emptied* disk beside an older copy, with a third voter that lags, equals two older copies, and has no fix unless the third has seen the older one [advance later](ledger-115-older-disk-beside-a-lost-one.md).
 Nor is a copy noticed that was taken from a running leader in its last term, if the damaged follower had not learned of the commit.
 
 **Cost.** A snapshot is installed one copy of the state later. Each batch of applied entries writes 256 bytes more, without a sync.

@@ -15,8 +15,9 @@ use crate::command::{Clock, Command, CommandOutput};
 use crate::contact::Ping;
 use crate::manifest::{ImportProgress, Manifest};
 use crate::node::{Node, Session};
-use crate::raft::list_addresses;
+use crate::peer::PeerStatus;
 use crate::raft::log::Log;
+use crate::raft::{list_addresses, list_voter_addresses};
 use crate::repair::checkpoint::advance_checkpoint;
 use crate::space::SpaceLimit;
 use crate::{LedgerError, LedgerResult};
@@ -59,11 +60,23 @@ async fn ping_peer(node: Arc<Node>, address: String) {
         let status = node.fetch_status(&address).await;
         record_round_trip(&node, &address, status.is_ok().then(|| start_time.elapsed()));
         let is_settled = status.as_ref().map_or(true, |status| status.is_ready);
+        status.iter().for_each(|status| record_peer_progress(&node, status));
         match status {
             Ok(status) => node.peers.lock().insert(address.clone(), status),
             Err(_) => node.peers.lock().remove(&address),
         };
         sleep(if is_settled { PING_INTERVAL } else { PING_INTERVAL / 4 }).await;
+    }
+}
+
+/// A peer that is not ready can be the older disk that the record must reveal.
+fn record_peer_progress(node: &Node, status: &PeerStatus) {
+    let Ok(stores) = node.get_stores() else { return };
+    if let Some(log_id) = status.durable_log_id
+        && status.is_ready
+        && status.cluster_id == stores.get_cluster_id()
+    {
+        stores.record_peer_log_id(&status.address, log_id, &list_voter_addresses(&node.get_membership()));
     }
 }
 

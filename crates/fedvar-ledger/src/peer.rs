@@ -135,6 +135,10 @@ pub struct PeerStatus {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub applied_log_id: Option<LogId>,
+    /// `applied_log_id`, if the log is durable up to it.
+    pub durable_log_id: Option<LogId>,
+    /// The last `durable_log_id` of each other voter.
+    pub peer_log_ids: BTreeMap<String, LogId>,
     pub membership: StoredMembership,
 }
 
@@ -205,6 +209,7 @@ impl Node {
         unreachable_addresses.retain(|address| *address != self.address && !self.peers.lock().contains_key(address));
         let withdrawal_cause = *self.withdrawal_cause.read();
         let is_ready = *self.is_ready.borrow() && withdrawal_cause.is_none();
+        let applied_log_id = self.published.get_progress().applied_log_id.filter(|_| !has_diverged);
         // A guard inside the literal would be held while the later fields take their locks.
         let holder_status = self.holder_status.lock().clone();
         Ok(PeerStatus {
@@ -238,7 +243,9 @@ impl Node {
             vote: stores.log.get_vote(),
             // Without its state, a node does not know the membership, so its log cannot be the latest.
             last_log_id: last_log_id.filter(|_| !is_state_missing),
-            applied_log_id: self.published.get_progress().applied_log_id.filter(|_| !has_diverged),
+            applied_log_id,
+            durable_log_id: applied_log_id.filter(|log_id| stores.log.is_flushed(*log_id)),
+            peer_log_ids: stores.list_peer_log_ids(),
             membership,
         })
     }

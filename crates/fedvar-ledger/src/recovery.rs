@@ -137,12 +137,23 @@ impl Survey {
         log_ids.any(|log_id| Some(log_id.leader_id.node_id) == node_id && Some(log_id.leader_id) > last_candidacy)
     }
 
+    /// Returns whether another node has seen a later durable entry at the node of `status`.
+    fn has_gone_back(&self, status: &PeerStatus) -> bool {
+        let others = self.statuses.values().filter(|other| other.cluster_id == status.cluster_id);
+        others.filter_map(|other| other.peer_log_ids.get(&status.address).copied()).max() > status.last_log_id
+    }
+
     /// Fails if a majority may have acknowledged an entry after `log_id`, the last one that is left.
     ///
     /// While every voter with a loss still has its state, that of the acknowledging leader holds each such write.
     fn check_losses(&self, membership: &Membership, log_id: Option<LogId>) -> LedgerResult<()> {
+        // Without a loss, the directories can be copies that an operator took in turn, and has restored on purpose.
+        let has_loss = |address| self.statuses.get(address).is_none_or(|status: &PeerStatus| status.loss.is_some());
+        let voters = list_voter_addresses(membership);
+        let is_any_lost = voters.iter().any(has_loss);
+        let is_older = |status| self.is_older_copy(membership, status) || is_any_lost && self.has_gone_back(status);
         let get_loss = |address: &String| match self.statuses.get(address) {
-            Some(status) if status.loss.is_some() || !self.is_older_copy(membership, status) => status.loss,
+            Some(status) if status.loss.is_some() || !is_older(status) => status.loss,
             _ => Some(Loss::Everything),
         };
         let can_be_ahead = |address: &String| match self.statuses.get(address).and_then(|status| status.lost_log_id) {
@@ -150,7 +161,7 @@ impl Survey {
             // A new cluster's first entry is on its creator only.
             None => log_id.is_none_or(|log_id| log_id.index > 0),
         };
-        let mut addresses = list_voter_addresses(membership);
+        let mut addresses = voters.clone();
         let has_lost_state = addresses.iter().any(|address| get_loss(address) == Some(Loss::Everything));
         addresses.retain(|address| get_loss(address).is_some() && can_be_ahead(address));
         // A joint membership may be uncommitted, and then one of its majorities was enough.

@@ -1,11 +1,13 @@
 //! A coordinator's open log and state.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use openraft::storage::RaftLogStorage;
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::disk::{Batch, Disk, Store, Table, create_metadata_write, read_value};
@@ -14,7 +16,7 @@ use crate::raft::snapshot::IncomingSnapshot;
 use crate::raft::{Entry, LogId, StoredMembership, Vote};
 use crate::repair::checkpoint::{Checkpoint, renew_checkpoint_before_purge};
 use crate::repair::local::{DAMAGED_PREFIX, LOSS_KEY, Loss, open_stores};
-use crate::repair::position::{LOST_LOG_ID_KEY, read_applied_log_id};
+use crate::repair::position::{LOST_LOG_ID_KEY, recover_applied_log_id};
 use crate::repair::salvage::open_salvage_store;
 use crate::state::{STATE_TABLES, read_progress};
 
@@ -28,6 +30,15 @@ pub const CLUSTER_KEY: &[u8] = b"cluster_id";
 /// The RPC address with which this directory last ran Raft.
 pub const ADDRESS_KEY: &[u8] = b"address";
 pub const GENERATION_KEY: &[u8] = b"state_generation";
+const PEER_PROGRESS_KEY: &[u8] = b"peer_progress";
+
+/// What the other voters had when this node last saw them ready. One that has less since runs on an older disk.
+#[derive(Default, Serialize, Deserialize)]
+struct PeerProgress {
+    cluster_id: Option<u64>,
+    /// By address, a committed entry that was durable there.
+    log_ids: BTreeMap<String, LogId>,
+}
 
 pub struct Stores {
     pub log: Log,
@@ -38,6 +49,7 @@ pub struct Stores {
     pub lost_log_id: Option<LogId>,
     /// An entry that this disk had applied when it was opened, whether or not the stores still have it.
     pub former_applied_log_id: Option<LogId>,
+    peer_progress: Mutex<PeerProgress>,
     /// This node has committed a catalog change since it opened the stores.
     pub has_changed_catalog: AtomicBool,
     /// Locked while the checkpoint is written, and before `state_writes`.
@@ -83,7 +95,9 @@ impl Stores {
         Ok(Self {
             loss: read_value::<Loss>(&*log_store, Table::Metadata, LOSS_KEY)?.into(),
             lost_log_id: read_value(&*log_store, Table::Metadata, LOST_LOG_ID_KEY)?,
-            former_applied_log_id: read_applied_log_id(&**disk, cluster_id),
+            former_applied_log_id: recover_applied_log_id(&**disk, cluster_id),
+            peer_progress: read_value(&*log_store, Table::Metadata, PEER_PROGRESS_KEY)?
+                .map_or_else(Mutex::default, Mutex::new),
             log: Log::start(disk.clone(), log_store, log_index),
             has_changed_catalog: false.into(),
             checkpoint: Default::default(),
@@ -129,6 +143,25 @@ impl Stores {
         // The state advances before the log is purged, so it is read second.
         let purged_log_id = self.log.get_purged_log_id();
         Ok(read_progress(&*self.get_state_store())?.0 < purged_log_id)
+    }
+
+    pub fn list_peer_log_ids(&self) -> BTreeMap<String, LogId> {
+        let cluster_id = self.get_cluster_id();
+        let progress = self.peer_progress.lock();
+        if progress.cluster_id == cluster_id { progress.log_ids.clone() } else { BTreeMap::new() }
+    }
+
+    /// Records that `address` has `log_id` for good, if it is one of `voters`, and forgets the former voters.
+    pub fn record_peer_log_id(&self, address: &str, log_id: LogId, voters: &BTreeSet<String>) {
+        let cluster_id = self.get_cluster_id();
+        let mut progress = self.peer_progress.lock();
+        if progress.cluster_id != cluster_id {
+            *progress = PeerProgress { cluster_id, ..Default::default() };
+        }
+        if voters.contains(address) && progress.log_ids.insert(address.into(), log_id) != Some(log_id) {
+            progress.log_ids.retain(|address, _| voters.contains(address));
+            self.log.defer_metadata_write(PEER_PROGRESS_KEY, &*progress);
+        }
     }
 
     pub fn get_loss(&self) -> Option<Loss> {

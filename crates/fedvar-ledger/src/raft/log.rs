@@ -11,6 +11,7 @@ use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -58,6 +59,8 @@ pub struct LogIndex {
     write_start_time: Option<Instant>,
     /// Set while the store's files can hold results of format 1. No entry from this index on has one.
     format_1_end_index: Option<u64>,
+    /// The metadata that the next write includes, by key.
+    deferred_metadata: BTreeMap<&'static [u8], Bytes>,
 }
 
 impl LogIndex {
@@ -211,6 +214,16 @@ impl Log {
         let (sender, receiver) = oneshot::channel();
         self.queue_write(batch, Completion::Signal(sender))?;
         receiver.await.map_err(io::Error::other)?
+    }
+
+    /// Makes `value` durable with the next write, and causes none.
+    pub fn defer_metadata_write(&self, key: &'static [u8], value: &impl Serialize) {
+        self.index.lock().deferred_metadata.insert(key, encode_value(value));
+    }
+
+    /// Returns whether the entries up to `log_id`, which this node has applied, are durable.
+    pub fn is_flushed(&self, log_id: LogId) -> bool {
+        log_id.index < self.index.lock().first_unflushed_index
     }
 
     pub fn read_metadata<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
@@ -387,7 +400,7 @@ fn write_with_position(
     let cached = cached.filter(|_| batch.iter().all(|(table, ..)| *table != Table::Metadata));
     store.write(batch)?;
     let position = cached.map_or_else(|| Position::load(store), Ok)?;
-    disk.sync_with_position(store, position.encode(last_log_id))?;
+    disk.sync_with_position(store, position.encode(disk, last_log_id))?;
     Ok(position)
 }
 
@@ -420,6 +433,8 @@ async fn run_writer(
         let removal_count = REMOVALS_PER_WRITE as usize + 2 * batches.iter().map(Vec::len).sum::<usize>();
         let removals = index.lock().pending_removals.by_ref().take(removal_count).collect::<Vec<_>>();
         merged.extend(removals.into_iter().map(|entry_index| ((Table::Log, encode_key(entry_index)), None)));
+        let deferred_metadata = std::mem::take(&mut index.lock().deferred_metadata);
+        merged.extend(deferred_metadata.into_iter().map(|(key, value)| ((Table::Metadata, key.into()), Some(value))));
         merged.extend(batches.into_iter().flatten().map(|(table, key, value)| ((table, key), value)));
         let batch = merged.into_iter().map(|((table, key), value)| (table, key, value)).collect();
         index.lock().write_start_time = Some(Instant::now());

@@ -26,6 +26,16 @@ pub struct Position {
     last_log_id: Option<LogId>,
     /// The node has lost a log whose end is unknown.
     is_unknown: bool,
+    /// A copy of the applied position, whose own file is never synced.
+    #[serde(default)]
+    applied: Option<AppliedEntry>,
+}
+
+/// A cluster's ID, and an entry that this disk has applied in it.
+type AppliedEntry = (u64, LogId);
+
+fn read_applied_entry(disk: &dyn Disk) -> Option<AppliedEntry> {
+    decode_value(&disk.read_applied_position()?).ok()
 }
 
 impl Position {
@@ -37,12 +47,17 @@ impl Position {
             vote: read_value(log, Table::Metadata, VOTE_KEY)?,
             is_unknown: last_log_id.is_none() && log.get(Table::Metadata, LOSS_KEY)?.is_some(),
             last_log_id,
+            applied: None,
         })
     }
 
     /// Returns the record for a log that ends at `last_log_id`.
-    pub fn encode(self, last_log_id: Option<LogId>) -> Bytes {
-        encode_value(&Self { last_log_id: self.last_log_id.max(last_log_id), ..self })
+    pub fn encode(self, disk: &dyn Disk, last_log_id: Option<LogId>) -> Bytes {
+        encode_value(&Self {
+            last_log_id: self.last_log_id.max(last_log_id),
+            applied: read_applied_entry(disk),
+            ..self
+        })
     }
 }
 
@@ -55,15 +70,20 @@ pub fn encode_applied_position(cluster_id: Option<u64>, applied_log_id: Option<L
 }
 
 /// Returns an entry that this disk has applied in cluster `cluster_id`, and that is therefore committed.
-pub fn read_applied_log_id(disk: &dyn Disk, cluster_id: Option<u64>) -> Option<LogId> {
-    let (stored_cluster_id, log_id): (u64, LogId) = decode_value(&disk.read_applied_position()?).ok()?;
-    (Some(stored_cluster_id) == cluster_id).then_some(log_id)
+///
+/// It restores the applied position from its copy if a power loss has set it back.
+pub fn recover_applied_log_id(disk: &dyn Disk, cluster_id: Option<u64>) -> Option<LogId> {
+    let copy = disk.read_position().and_then(|stored| decode_value::<Position>(&stored.bytes).ok()?.applied);
+    let entries = [read_applied_entry(disk), copy].into_iter().flatten();
+    let (_, log_id) = entries.filter(|(stored_cluster_id, _)| Some(*stored_cluster_id) == cluster_id).max()?;
+    let _ = disk.write_applied_position(encode_applied_position(cluster_id, Some(log_id)));
+    Some(log_id)
 }
 
 /// Returns the metadata that the record on `disk` contributes to the replacement of a lost log.
 pub fn recover_metadata(disk: &dyn Disk) -> Batch {
     let Some(StoredPosition { bytes, is_latest }) = disk.read_position() else { return Batch::new() };
-    let Ok(Position { cluster_id: Some(cluster_id), vote, last_log_id, is_unknown }) = decode_value(&bytes) else {
+    let Ok(Position { cluster_id: Some(cluster_id), vote, last_log_id, is_unknown, .. }) = decode_value(&bytes) else {
         return Batch::new();
     };
     let mut batch = vec![create_metadata_write(CLUSTER_KEY, &cluster_id)];
@@ -87,7 +107,7 @@ fn second_loss_before_catching_up_does_not_lower_the_position() {
         metadata.extend(expected.clone());
         let log = disk.open_store("log", &[]).unwrap();
         log.write(metadata).unwrap();
-        disk.sync_with_position(&*log, Position::load(&*log).unwrap().encode(Some(create_log_id(3)))).unwrap();
+        disk.sync_with_position(&*log, Position::load(&*log).unwrap().encode(&disk, Some(create_log_id(3)))).unwrap();
         assert_eq!(recover_metadata(&disk).into_iter().find(|(_, key, _)| key == LOST_LOG_ID_KEY), expected);
     }
 }

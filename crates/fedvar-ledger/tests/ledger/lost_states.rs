@@ -113,6 +113,54 @@ async fn damaged_log_and_state_beside_an_older_disk_lose_no_write() {
     }
 }
 
+async fn assert_third_voter_refuses(cluster: &mut Cluster, third_index: usize, description: &str) {
+    for _ in 0..2 {
+        for node_index in 0..3 {
+            cluster.start_node(node_index).await;
+        }
+        sleep(Duration::from_secs(20)).await;
+        let error = cluster[third_index].read_catalog().await.map(|catalog| catalog.version).unwrap_err();
+        assert!(error.to_string().contains("--force-new-cluster"), "{description}: {error}");
+        cluster.stop_all().await;
+    }
+}
+
+/// The copy is from the current term, so its vote does not reveal it.
+#[tokio::test(start_paused = true)]
+async fn emptied_disk_beside_a_copy_that_the_third_voter_has_seen_advance_is_refused() {
+    for rotation in 0..3 {
+        let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+        let mut roles = list_roles(&cluster).await;
+        roles.rotate_left(rotation);
+        let [emptied_index, older_index, third_index] = roles;
+        let older_disk = cluster.copy_disk(older_index);
+        sleep(Duration::from_secs(5)).await;
+        cluster.stop_node(third_index).await;
+        add_site(&cluster[older_index], "last").await;
+        cluster.stop_all().await;
+        cluster.disks.remove(&emptied_index);
+        let newest_disk = cluster.disks.insert(older_index, older_disk).unwrap();
+        assert_third_voter_refuses(&mut cluster, third_index, &format!("rotation {rotation}")).await;
+        cluster.disks.insert(older_index, newest_disk);
+        assert_site_is_served(cluster, "last").await;
+    }
+}
+
+/// The third voter has been down since before the copy, so only the damaged one knows of the write.
+#[tokio::test(start_paused = true)]
+async fn lost_stores_beside_an_older_disk_are_refused_after_a_power_loss() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let [leader_index, follower_index, third_index] = list_roles(&cluster).await;
+    cluster.stop_node(third_index).await;
+    let older_disk = cluster.copy_disk(follower_index);
+    add_site(&cluster[leader_index], "last").await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.stop_all().await;
+    cluster.disks.insert(follower_index, older_disk);
+    cluster.disks[&leader_index].remove_store("log").unwrap();
+    assert_third_voter_refuses(&mut cluster, third_index, "a lost log").await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn new_cluster_survives_a_lost_disk_beside_a_voter_that_was_cut_off_at_its_creation() {
     // Each node asks the others every 50 ms, so in some of these runs only the second one has seen the new cluster.
