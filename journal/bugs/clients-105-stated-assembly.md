@@ -8,6 +8,6 @@
 
 Reading U+FFFD as a space was the smaller change, and wrong: the en dash of `c.–14C>T` would vanish, and another variant would be answered.
 
-**The first fix read too much,** as its tester showed. `annotate` chose GRCh37 for `g1k` in a command line, and refused its own output for a dataset named `legacy-hg19`. Only declarations and free comments count now. `Building` and `Lifted from build` were columns of assemblies, and a frame's INFO stated one.
+**The first fix read too much,** as its tester showed. `annotate` chose GRCh37 for `g1k` in a command line, and refused its own output for a dataset named `legacy-hg19`. Only declarations, free comments and the `assembly` of VEP's line count now. `Building` and `Lifted from build` were columns of assemblies, and a frame's INFO stated one.
 
 **Test.** `tests/clients/test_annotation_context.py`, the `bare_assembly_number` cases of `tests/lists/cases.toml`, and `windows_1252_gives_the_entries_of_utf_8`.

@@ -12,7 +12,7 @@ Three counts at caps of 40 and 300, twice each on real processes, got 55 to 78% 
 has 90% apart from the moves.
 
 Cost: a share is unused for about 1 s while it moves, and a reader that has yielded has one permit until its next grant. A reader that reads at
-least every 0.5 s keeps its share. The expected failure is `reader_with_a_low_demand_yields_its_share_of_a_byte_rate`.
+least every 0.5 s keeps its share. [limits-108](limits-108-unused-byte-rate.md) gives it work instead.
 
 Tests: `recently_active_reader_yields_its_share_of_a_byte_rate`, `moving_shares_do_not_exceed_max_bytes_per_second`,
 `reader_is_idle_half_a_second_after_its_last_read` and `readers_that_report_no_current_need_yield_only_under_a_byte_rate`.

@@ -39,7 +39,14 @@ def test_unconsulted_datasets_are_named(service, client, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "line", ["##genome-build=GRCh37", "##genome=hg19", "##assembly=NCBI Build 37", "##reference=/data/GRCh37lite.fa"]
+    "line",
+    [
+        "##genome-build=GRCh37",
+        "##genome=hg19",
+        "##assembly=NCBI Build 37",
+        "##reference=/data/GRCh37lite.fa",
+        '##VEP="v110" assembly="GRCh37.p13" dbSNP="154"',
+    ],
 )
 def test_header_of_another_assembly_is_refused(service, tmp_path, line):
     source = write_input(tmp_path / "in.vcf", [SNV])

@@ -71,14 +71,6 @@ mod tests {
         assert_eq!(compute_shares(2, 2, &[0, 5], false), [1, 1]);
     }
 
-    /// The second reader requests one byte at least every 0.5 s.
-    #[test]
-    #[should_panic(expected = "limits-108")]
-    fn reader_with_a_low_demand_yields_its_share_of_a_byte_rate() {
-        let shares = compute_shares(300, 270, &[202, 1, 0], true);
-        assert!(shares[0] >= 260, "limits-108: {shares:?}");
-    }
-
     #[test]
     fn recently_active_reader_yields_its_share_of_a_byte_rate() {
         for peak in [1, 202] {

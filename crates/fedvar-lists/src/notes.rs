@@ -9,6 +9,7 @@ const MAX_PATH_DEPTH: usize = 64;
 
 declare_patterns! {
     DECLARATION = "^#* ?(?:{assembly_key}|reference|contig)(?: ?[=:]| version)";
+    ANNOTATOR_ASSEMBLY = "^##vep=.* (assembly=[^ ]+)";
     TRACK_DATABASE = "(?:^| )db=([^ ]+)";
     HG19_NAME = "hg[ _-]?19";
     CAMBRIDGE_ASSEMBLY_NAME = "grch ?37|hs37d5|{before}(?:b37|g1k){after}|rcrs";
@@ -101,6 +102,9 @@ pub fn identify_header_assembly(lines: impl IntoIterator<Item = impl AsRef<str>>
         // A command line or a sample's name can mention any assembly.
         if !METADATA.is_match(&line) || DECLARATION.is_match(&line) || line.starts_with("##fedvar_annotate_") {
             notes.add_note(&line);
+        } else if let Some(declaration) = ANNOTATOR_ASSEMBLY.capture_group(&line) {
+            // A later lift keeps VEP's line, so any other declaration overrides it.
+            notes.add_to_block(Priority::Comment, AssemblySet::from_text(declaration));
         }
         content.extend([&line, "\n"]);
     }

@@ -11,6 +11,7 @@ const REASONS: Record<string, string> = {
     'An option leaves out a carrier or a variant that can be the target. Reset the filters, and clear "PASS only" and "High-quality calls", to count them.',
   unverified_datasets: "A dataset that was not read whole may hold the target.",
   unknown_values: "A carrier's values in the selected columns are unknown or hidden.",
+  withheld_calls: "Some calls are withheld, because too few people of a group are genotyped there.",
   invalid_variants: "Some entries of the list have an error.",
 };
 

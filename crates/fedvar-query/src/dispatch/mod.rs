@@ -7,6 +7,7 @@ mod health;
 mod list_sums;
 mod placement;
 mod probe;
+mod rate_pacing;
 mod reader_shares;
 mod readers;
 mod site_health;
@@ -98,6 +99,8 @@ struct Call {
     attempts: Vec<Option<Attempt>>,
     start_time: Instant,
     abort_handle: AbortHandle,
+    /// Counts the call among its reader's open tasks at a site with a byte rate.
+    pacing_token: Option<Arc<()>>,
 }
 
 /// The ID of a call, and its next response or `None` at its end.
@@ -136,6 +139,8 @@ pub(crate) struct Dispatcher<'a> {
     ready_attempts: Vec<Attempt>,
     delayed_attempts: Vec<(Instant, Attempt)>,
     deferred_queues: BTreeMap<WorkerId, DeferredQueue>,
+    /// By site index.
+    paced_sites: BTreeMap<usize, rate_pacing::PacedSite>,
     calls: BTreeMap<u64, Call>,
     next_call_id: u64,
     responses: SelectAll<Abortable<BoxStream<'static, CallItem>>>,
@@ -163,6 +168,7 @@ impl<'a> Dispatcher<'a> {
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
             delayed_attempts: Vec::new(),
             deferred_queues: BTreeMap::new(),
+            paced_sites: BTreeMap::new(),
             calls: BTreeMap::new(),
             next_call_id: 0,
             responses: SelectAll::new(),
@@ -247,6 +253,7 @@ impl<'a> Dispatcher<'a> {
     pub async fn wait_for_events(&mut self, events: &mut Vec<Event>) {
         self.start_ready_attempts();
         self.start_deferred_attempts();
+        self.start_paced_attempts();
         tokio::select! {
             biased;
             Some((call_id, item)) = self.responses.next() => match item {
@@ -291,6 +298,7 @@ impl<'a> Dispatcher<'a> {
                 continue;
             }
             match self.select_reader(&table, attempt) {
+                Some(worker) if self.is_paced(attempt) => self.pace_attempt(worker.id, attempt),
                 Some(worker) if self.is_deferrable(attempt) => self.defer_attempt(worker, attempt),
                 Some(worker) => assignments.push((worker, attempt)),
                 None => {
@@ -307,7 +315,7 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    fn start_call(&mut self, worker: &Arc<Worker>, attempts: impl Iterator<Item = Attempt> + Clone) {
+    fn start_call(&mut self, worker: &Arc<Worker>, attempts: impl Iterator<Item = Attempt> + Clone) -> &mut Call {
         let tasks = attempts.clone().map(|attempt| {
             let task = &mut self.tasks[attempt.task_index as usize];
             task.attempt_count += 1;
@@ -329,9 +337,15 @@ impl<'a> Dispatcher<'a> {
         let channel = worker.get_channel(request.class);
         let (responses, abort_handle) = stream::abortable(stream_call(self.next_call_id, channel.clone(), request));
         self.responses.push(responses);
-        let call = Call { worker: worker.clone(), attempts: attempts.map(Some).collect(), start_time, abort_handle };
-        self.calls.insert(self.next_call_id, call);
+        let call = Call {
+            worker: worker.clone(),
+            attempts: attempts.map(Some).collect(),
+            start_time,
+            abort_handle,
+            pacing_token: None,
+        };
         self.next_call_id += 1;
+        self.calls.entry(self.next_call_id - 1).or_insert(call)
     }
 
     fn receive_results(&mut self, call_id: u64, results: Vec<TaskResult>, events: &mut Vec<Event>) {

@@ -56,7 +56,7 @@ impl Dispatcher<'_> {
     fn repeat_small_tasks(&mut self) {
         // Each candidate has the number of tasks that its worker runs before it.
         let (mut candidates, mut task_counts) = (Vec::<(usize, WorkerId, Attempt)>::new(), BTreeMap::new());
-        for call in self.calls.values().filter(|call| call.worker.is_decode_bound()) {
+        for call in self.calls.values().filter(|call| call.worker.is_decode_bound() && call.pacing_token.is_none()) {
             let task_count = task_counts.entry(call.worker.id).or_insert(0);
             for &attempt in call.attempts.iter().flatten().filter(|attempt| attempt.is_needed(&self.tasks)) {
                 if self.tasks[attempt.task_index as usize].attempt_count == 1 && !self.is_large_task(attempt) {

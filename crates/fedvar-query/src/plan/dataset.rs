@@ -161,6 +161,12 @@ impl<'a> DatasetPlanner<'a> {
             splitter.push_lookups(first_index, loci, lookups_per_task);
         } else {
             planned.cost.add_regions(dataset.1, layout, loci, kind);
+            if !layout.is_summarized
+                && let Ok(index) = self.scope.sites.binary_search_by_key(&&dataset.1.site, |(site, _)| &site.id)
+                && let Some(rate) = self.scope.sites[index].0.max_bytes_per_second
+            {
+                splitter.limit_task_size(rate);
+            }
             loci.iter().for_each(|locus| splitter.push_region(locus.interval, locus.repeat_margin));
         }
         planned.tasks.end = plan.tasks.len();

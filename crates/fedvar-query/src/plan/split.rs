@@ -1,6 +1,6 @@
 //! Splits loci into tasks along shard boundaries.
 //!
-//! The boundaries depend on the dataset only, so that concurrent queries with different bounds
+//! The boundaries depend only on the dataset and its site, so that concurrent queries with different bounds
 //! send equal tasks to the same reader.
 
 use std::ops::Range;
@@ -17,6 +17,9 @@ use super::Locus;
 
 const MAX_ROW_TASK_COUNT: u64 = 1024;
 const ROWS_PER_TASK: u64 = 16 * 1024;
+/// Each boundary between tasks can cost a second read of one block.
+const MIN_PACED_TASK_SIZE: u64 = 1 << 20;
+const MAX_PACED_TASK_COUNT: u64 = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize)]
 pub(crate) enum Work {
@@ -100,6 +103,12 @@ impl<'a> TaskSplitter<'a> {
             task_shift,
             next_min_position: 0,
         }
+    }
+
+    /// Limits a task of plain files to about a second of the site's byte rate, so that its readers end a scan together.
+    pub fn limit_task_size(&mut self, bytes_per_second: u64) {
+        let task_count = self.contig.compressed_size / (bytes_per_second / 2).max(MIN_PACED_TASK_SIZE);
+        self.task_shift = self.task_shift.min(self.contig.compute_shift(task_count.min(MAX_PACED_TASK_COUNT)));
     }
 
     fn find_run_index(&self, position: u64) -> u64 {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fedvar_api::query::QueryState;
 use fedvar_genome::interval::Interval;
+use fedvar_protocol::catalog::{CatalogChange, Site};
 use fedvar_protocol::tuning::{Placement, QueryTuning};
 use futures::future::join_all;
 use itertools::Itertools;
@@ -48,6 +49,37 @@ async fn large_tasks_move_to_faster_workers_without_repetition() {
     assert_eq!(task_count, 3 * TASKS_PER_DATASET);
     let (duration, _) = time_scan(QueryTuning { steal_tasks: false, ..QueryTuning::default() }).await;
     assert!(duration > Duration::from_secs(80), "{duration:?}");
+}
+
+/// Returns a cluster with one site, whose byte rate allows a scan in 32 s.
+async fn start_rate_limited_cluster() -> Cluster {
+    let mut datasets = create_wide_datasets(1);
+    datasets[0].dataset.contigs.values_mut().for_each(|contig| contig.compressed_size /= 2);
+    let cluster = Cluster::start(datasets).await;
+    let site = Site { id: "s0".into(), max_bytes_per_second: Some(8 << 20), ..Site::default() };
+    cluster.change_catalog(CatalogChange::PutSite(site.into())).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_reader_uses_its_share_of_a_byte_rate_until_a_scan_ends() {
+    let cluster = start_rate_limited_cluster().await;
+    // The shares are 2/3, 1/6 and 1/6, and a task has half a second of the whole rate.
+    let durations = [750, 3000, 3000].map(Duration::from_millis);
+    cluster.workers.lock().task_durations = WORKERS.into_iter().zip(durations).collect();
+    let start_time = Instant::now();
+    let document = cluster.run_query(json!({"kind": "count", "region": "chr1"})).await;
+    assert_includes(&document, json!({"state": "complete", "result": {"carrier_count": 2}}));
+    assert!(start_time.elapsed() < Duration::from_secs(37), "{:?}", start_time.elapsed());
+    assert_eq!(cluster.workers.lock().received_tasks.len(), 2 * TASKS_PER_DATASET);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paced_tasks_leave_a_paused_worker() {
+    let cluster = start_rate_limited_cluster().await;
+    cluster.workers.lock().paused_workers.push(2);
+    let document = cluster.run_query(json!({"kind": "count", "region": "chr1", "timeout_s": 40})).await;
+    assert_includes(&document, json!({"state": "complete", "result": {"carrier_count": 2}}));
 }
 
 #[tokio::test(start_paused = true)]
