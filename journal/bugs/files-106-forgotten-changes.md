@@ -18,4 +18,10 @@ Other costs: the mark is one commit of the dataset's entry, which purges its cac
 
 What remains: a worker that dies within the milliseconds before its report is committed forgets the change, until a read or the recheck finds it.
 
+## A neighbor that is no shard
+
+A tester of 0.5 showed the second case again. Any file of the same people bounded a file, also the patient's indel file with one record, and sites-only files all have the same people.
+Now only shards bound each other: files of at least 1 MiB on the contig, or more than four of the same people and kind. Every other file is confirmed on its whole contig,
+which costs a query up to three more requests for a person's files, and one for each small sites-only file, once in `cache_ttl_s`.
+
 **Tests.** `tests/datasets/test_known_changes.py`, `test_file_is_confirmed_beyond_its_last_record` and `test_outage_restores_no_sheet_that_changed_without_changing_its_size`.

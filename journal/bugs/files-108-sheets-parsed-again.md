@@ -30,4 +30,4 @@ The tester's 40 sites gave these first answers, on 8 cores of a machine with a l
 
 **Cost.** The first query is no faster. Any query with `people` or `group_by` waits that much longer for a site that is slow and still answers, unless it sets `timeout_s`.
 
-**Tests.** `test_unchanged_sheet_is_confirmed_and_not_parsed_again`, and `default_timeout_lasts_until_a_large_sheet_is_generalized` in `fedvar-query`.
+**Tests.** `test_unchanged_sheet_is_confirmed_and_not_parsed_again`, and `default_timeout_grows_by_exactly_the_time_to_generalize_the_sheets` in `fedvar-query`, which checks each timeout to a second on both sides.

@@ -175,6 +175,16 @@ def test_pseudoautosomal_call_needs_the_diploid_depth(federation):
     (federation.directory / "reference.fa").unlink()
 
 
+def test_carriers_refuses_an_accession_of_another_assembly_than_its_reference(federation):
+    register_reference(federation, {"chrX": "A" * 156_040_895})
+    list_sources(federation, [federation.write_vcf("P1", "P1", [format_snv(5_000_000, "0/1", "chrX")])])
+    options = ["--summary", "summary", "--manifest", "files.tsv", "--reference", "reference.fa"]
+    assert "P1" in federation.run_command("carriers", "NC_000023.11:g.5000000A>G", *options).stdout
+    refusal = federation.run_command("carriers", "NC_000023.10:g.5000000A>G", *options, check=False)
+    assert (refusal.stdout, "not a sequence of assembly GRCh38" in refusal.stderr) == ("", True)
+    (federation.directory / "reference.fa").unlink()
+
+
 def test_call_on_x_counts_beside_an_uncalled_block_on_y(federation):
     register_reference(federation, {"chrX": "A" * 156_040_895, "chrY": "A" * 100_000})
     records = [

@@ -26,8 +26,8 @@ def site(tmp_path, request):
         yield server
 
 
-def register_files(site, person=None, **fields):
-    files = [{"path": f"{number}.vcf.gz", "person": person or f"00{number}"} for number in (1, 2, 3)]
+def register_files(site, person=None, numbers=(1, 2, 3), **fields):
+    files = [{"path": f"{number}.vcf.gz", "person": person or f"00{number}"} for number in numbers]
     site.service.register_resource("datasets/d", {"site": "a", "assembly": "test", "files": files, **fields})
 
 
@@ -78,8 +78,10 @@ def test_recheck_skips_no_file_that_queries_read(site):
             super().do_GET()
 
     site.RequestHandlerClass = RecordingHandler
-    # Of one person's shards, a query of the first does not confirm the third.
-    register_files(site, person="001", whole_genome=True)
+    # Of one person's five shards, a query of the first does not confirm the third.
+    for number in (4, 5):
+        write_dataset(site.directory / f"{number}.vcf", [(number * 10**6, "A", "G", ".", "0/1")])
+    register_files(site, person="001", numbers=range(1, 6), whole_genome=True)
     assert query_file(site, 1) == "complete"
     checked_paths.clear()
     while checked_paths.count("/3.vcf.gz") < 3:

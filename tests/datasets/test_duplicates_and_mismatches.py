@@ -5,6 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import urllib3
 from support.federation import format_snv
 from support.recoveries import begin_recovery
 from support.sample_data import write_reference
@@ -79,6 +80,13 @@ def test_file_with_a_new_index_is_still_in_its_summary(federation):
     assert 'already in dataset "lab"' in federation.add_dataset(name, dataset_id="other", check=False).stderr
 
 
+def test_people_with_genotypes_do_not_become_one_aggregate(federation):
+    federation.write_table("files.tsv", "path person", f"{write_cohort(federation, 'cohort', ['A', 'B'])} aggregate")
+    summary = federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary", check=False)
+    for process in (federation.add_dataset("--manifest", "files.tsv", check=False), summary):
+        assert process.returncode == 1 and "its person cannot be aggregate" in process.stderr, process.stderr
+
+
 def test_mismatches_of_a_sheet_are_resolved_or_named(federation):
     federation.run_command("column", "add", "status", "--type", "category", "--values", "affected,unaffected")
     people = [f"P{index}" for index in range(5)]
@@ -89,6 +97,13 @@ def test_mismatches_of_a_sheet_are_resolved_or_named(federation):
     assert "not the declared column status" in federation.add_dataset(*arguments, "Status").stderr
     federation.write_table("samples.tsv", "sample status", *(f"LAB-{person} affected" for person in people))
     assert "no row of the sample sheet" in federation.add_dataset(*arguments, "status").stderr
+
+
+def test_denied_file_is_named(federation):
+    paths = [write_cohort(federation, name, [name]) for name in ("P1", "P2")]
+    fault = {"kind": "forbidden", "path_suffix": paths[1]}
+    assert urllib3.request("PUT", f"{federation.control_urls['a']}/fault", json=fault).status < 300
+    assert 'the first unread file is "P2.vcf.gz"' in federation.add_dataset(*paths, check=False).stderr
 
 
 def test_unusable_reference_of_a_summary_is_explained(federation):

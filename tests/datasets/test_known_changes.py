@@ -47,3 +47,18 @@ def test_restart_of_a_worker_forgets_no_change(federation, paths):
             return "changed after its registration" in document["incomplete_reasons"]["a"]
 
         wait_until(has_found_change)
+
+
+@pytest.mark.parametrize(("samples", "other_count"), [("P1", 1), ("P1 P2", 3), ("", 1), ("", 6)])
+def test_file_is_confirmed_beyond_the_records_of_a_file_that_is_no_shard(federation, samples, other_count):
+    """The other files have the same people and only an indel, or are sites-only like the first."""
+    calls = " GT" * bool(samples) + " 0/1" * len(samples.split())
+
+    def write_file(name, alternate, *positions):
+        return federation.write_vcf(name, samples, [f"chr1 {pos} . A {alternate} . PASS .{calls}" for pos in positions])
+
+    other_paths = [write_file(f"other{index}", "AT", 5_000_000 + 10_000 * index) for index in range(other_count)]
+    federation.add_dataset(write_file("first", "G", 1000), *other_paths)
+    assert federation.get_result(variant="chr1:9000000:A:G")["verdict"] == "absent"
+    write_file("first", "G", 1000, 9_000_000)
+    assert federation.run_query(variant="chr1:9000000:A:G")["state"] == "partial"

@@ -80,6 +80,14 @@ impl FileDefinition {
         }
     }
 
+    /// Fails if `person` would make the people of a file with genotypes one person named `aggregate`.
+    pub fn check_genotyped_person(&self) -> Result<(), String> {
+        match self.person.is_some() && self.identify_owner().is_none() {
+            true => Err(format!("it has genotypes, so its person cannot be {AGGREGATE_OWNER}; leave that empty")),
+            false => Ok(()),
+        }
+    }
+
     /// Returns the [`hash_person_name`] of `person`, who owns the file even if it has no sample column.
     pub fn identify_owner(&self) -> Option<NameHash> {
         let owner = self.person.as_ref().filter(|person| !person.trim().eq_ignore_ascii_case(AGGREGATE_OWNER));

@@ -30,7 +30,7 @@ use super::draft::{DatasetDraft, set_gaps};
 use super::inspection::{InspectedFiles, inspect_files};
 use super::positions::{is_withdrawn, round_entry};
 use super::record::RegistrationRecord;
-use super::sources::read_targets;
+use super::sources::{read_targets, reject_file};
 use super::validation::{Validator, check_exclusive_paths, reject_dataset};
 use crate::error::ApiResult;
 use crate::validation::check_list_length;
@@ -76,6 +76,9 @@ pub async fn add_files(
     let assemble_dataset = move || {
         let definitions: Vec<_> = requests.into_iter().map(|request| request.definition).collect();
         for (file, definition) in inspected.files.iter_mut().zip(&definitions) {
+            if file.entry.has_people() {
+                definition.check_genotyped_person().map_err(|cause| reject_file("file", &definition.path, cause))?;
+            }
             file.entry.is_one_person = definition.person.is_some();
             file.entry.targets = definition.get_targets_source().map(|source| target_digests[&source]);
             restrict_targets(&mut draft, file)?;

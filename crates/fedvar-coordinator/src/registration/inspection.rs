@@ -178,7 +178,15 @@ impl Inspection<'_> {
                 Err(error) => error,
                 Ok(()) => WorkerFailure::MissingResult.into(),
             };
-            readers.wait_for_retry(&mut retry, error).await?;
+            // A site can deny access to a single file.
+            let name_file = |error: ApiError| match &*error.code {
+                "site_unavailable" => {
+                    let path = &self.requests[pending_indexes[0]].definition.path;
+                    error.append_note(&format!("; the first unread file is {path:?}"))
+                }
+                _ => error,
+            };
+            readers.wait_for_retry(&mut retry, error).await.map_err(name_file)?;
         }
     }
 

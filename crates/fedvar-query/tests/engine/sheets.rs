@@ -1,23 +1,45 @@
-//! The first query with `people` waits for the workers to generalize the sample sheets.
+//! The first query with `people` waits for the workers to generalize the sample sheets, and no query waits longer.
 
 use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, Reaction, assert_includes};
+use crate::cluster::{Cluster, Reaction};
 use crate::model::{ModelDataset, Record};
 
-#[tokio::test(start_paused = true)]
-async fn default_timeout_lasts_until_a_large_sheet_is_generalized() {
-    let people = json!({"status": ["case"]});
-    for (sample_count, people, expected_state) in
-        [(200_000, &people, "complete"), (200_000, &json!(null), "partial"), (2, &people, "partial")]
-    {
-        let mut model = ModelDataset::new("d1", "s1", vec![Record::parse("chr1:100:A:G", "11")]);
+/// Each of `sample_counts` is that of one dataset with a sheet, and each task takes `duration`.
+async fn get_final_state(sample_counts: &[u32], fields: &Value, duration: Duration) -> Value {
+    let create_dataset = |(index, &sample_count): (usize, &u32)| {
+        let mut model = ModelDataset::new(&format!("d{index}"), "s1", vec![Record::parse("chr1:100:A:G", "11")]);
         (model.dataset.sample_count, model.dataset.queryable_columns) = (sample_count, vec!["status".into()]);
-        let cluster = Cluster::start(vec![model]).await;
-        cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_secs(20)));
-        let document = cluster.run_query(json!({"kind": "count", "variant": "chr1:100:A:G", "people": people})).await;
-        assert_includes(&document, json!({"state": expected_state}));
+        model
+    };
+    let cluster = Cluster::start(sample_counts.iter().enumerate().map(create_dataset).collect()).await;
+    // The workers report their decoding threads meanwhile.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.set_reaction(move |_, _, _| Reaction::AnswerAfter(duration));
+    let mut request = fields.clone();
+    (request["kind"], request["variant"]) = (json!("count"), json!("chr1:100:A:G"));
+    cluster.run_query(request).await["state"].take()
+}
+
+#[tokio::test(start_paused = true)]
+async fn default_timeout_grows_by_exactly_the_time_to_generalize_the_sheets() {
+    let people = json!({"people": {"status": ["case"]}});
+    for (sample_counts, fields, expected_timeout_s) in [
+        (&[200_000][..], &people, 30),
+        (&[200_000], &json!({"group_by": ["status"]}), 30),
+        // Each of the three workers generalizes one sheet at a time.
+        (&[200_000, 2], &people, 30),
+        (&[100_000; 9], &people, 40),
+        (&[2], &people, 10),
+        (&[200_000], &json!({}), 10),
+        (&[200_000], &json!({"people": {"status": ["case"]}, "timeout_s": 15}), 15),
+    ] {
+        for (duration_s, expected_state) in [(expected_timeout_s - 1, "complete"), (expected_timeout_s + 1, "partial")]
+        {
+            let state = get_final_state(sample_counts, fields, Duration::from_secs(duration_s)).await;
+            assert_eq!(state, expected_state, "{sample_counts:?} {fields} after {duration_s} s");
+        }
     }
 }

@@ -227,6 +227,9 @@ impl<'a> BatchReader<'a> {
             (SAMPLED_POSITION_COUNT / self.invocation.sources.files.len()).max(16),
         );
         let column_count = scanned.column_count;
+        if column_count > 0 {
+            definition.check_genotyped_person().map_err(anyhow::Error::msg).with_context(|| describe_fault(source))?;
+        }
         let is_single_sample = column_count == 1 || column_count > 0 && definition.person.is_some();
         let content = scanned.kinds.to_content();
         let mut people = file.header.sample_names.iter().map(|name| definition.identify_person(name)).collect_vec();

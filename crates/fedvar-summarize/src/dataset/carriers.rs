@@ -8,6 +8,7 @@ use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{Block, Detail, Selection, visit_rows};
 use fedvar_formats::summary::Section;
 use fedvar_genome::allele_spelling::format_alternate;
+use fedvar_genome::assembly::resolve_contig;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
@@ -41,6 +42,7 @@ pub struct Carrier {
 /// Returns the carriers of `variant_text` in `version`, each after the hash of the name that it lacks.
 fn find_carriers(version: &Version, assembly: Assembly<'_>, variant_text: &str) -> Result<Vec<(NameHash, Carrier)>> {
     let text = parse_variant(variant_text)?;
+    assembly.find_human_assembly().map(|human| resolve_contig(human.name(), text.contig)).transpose()?;
     let (mut texts, base) = (vec![text.clone()], Interval::new(text.get_start(), text.get_start()));
     let regions = assembly.find_human_assembly().into_iter().flat_map(PseudoautosomalRegion::list_regions);
     let mut moved_bases = regions.filter_map(|region| Some((region, region.move_to_x(base)?)));

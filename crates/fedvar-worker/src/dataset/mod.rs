@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use crate::cache::CacheKey;
 use crate::dataset::footprint::ContigFootprint;
 use crate::dataset::interval_tree::IntervalTree;
-use crate::dataset::neighbors::extend_to_neighbors;
+use crate::dataset::neighbors::list_confirmed_intervals;
 use crate::dataset::people::ContigPeople;
 use crate::resident::ResidentData;
 use crate::source::file::recent_misses::RecentMisses;
@@ -150,13 +150,8 @@ impl LoadedDataset {
             };
             let unlisted_files = (0..files.files.len() as u32).filter(is_unlisted).collect();
             // A file also covers bases outside its extent, so a query there must confirm its version.
-            let identify_series = |&(file, contig, part): &(&FileEntry, &FileContig, FilePart)| {
-                let has_unnamed_owner = file.is_one_person && file.sample_count == 0;
-                let own_number = (covers_targets(file) || has_unnamed_owner).then_some(part.file_number);
-                let series = (file.sample_list_digest, file.call_set, own_number);
-                (contig.moved_region.is_none().then_some(series), contig.extent)
-            };
-            let intervals = extend_to_neighbors(&Vec::from_iter(entries.iter().map(identify_series)));
+            let contig_files = Vec::from_iter(entries.iter().map(|&(file, contig, _)| (file, contig)));
+            let intervals = list_confirmed_intervals(&contig_files, covers_targets);
             LoadedContig {
                 key: key.clone(),
                 shards: Grid { extent, shift },
