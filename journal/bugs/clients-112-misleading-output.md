@@ -6,6 +6,10 @@
 
 **Fix.** The name has both. The errors list the known fields and operators, and the help of `--calls` says that a call without quality fields counts.
 
+A watch's `--timeout-s` and an export's `--by-site` change nothing, which a warning now says. A refusal would break commands that 0.4 accepts.
+
+`user/option_errors_name_another_cause` of the tester's scripts still reports `age=50`. That is now a valid condition, and the script takes the exit code 4 of an inconclusive answer for an error.
+
 **Test.** `tests/clients/test_lost_input.py`.
 
 **A region's quality.** Its `high_quality` count did not say that it includes carriers without quality fields. It now has `unknown_quality_carrier_count`, and so has `combine`.

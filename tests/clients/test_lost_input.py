@@ -113,6 +113,12 @@ def test_mistyped_option_names_the_right_form(service, option, value, expected):
     assert expected in service.run_command("count", "ABC1", option, value).stderr
 
 
+def test_option_without_an_effect_is_named(federation):
+    federation.add_dataset(federation.write_vcf("lab", "A", [format_snv(100)]))
+    for command in (["query", "count", "--format=tsv", "--by-site"], ["watch", "add", "--wait-for-sites"]):
+        assert command[-1] in federation.run_command(*command, "chr1:100:A:G").stderr
+
+
 def test_protein_target_is_shown_with_its_change(service):
     assert "ABC1 p.Thr3Ala (GRCh38)" in service.run_command("count", "ABC1 Thr3Ala").stdout
     assert "ABC1 p.Thr3Ala (GRCh38)" in service.run_command("--recent").stdout

@@ -88,6 +88,9 @@ pub async fn run(Arguments { action, format, connection }: Arguments) -> Result<
         Action::Add { request, assembly, label } => {
             let assembly = resolve_assembly(&client, assembly).await?;
             let (query, _) = request.build_request(&client, QueryKind::Count, assembly).await?;
+            if query.limit.is_some() || query.timeout_s.is_some() || query.wait_for_sites {
+                eprintln!("warning: --limit, --timeout-s and --wait-for-sites have no effect on a watch");
+            }
             format.print_document(
                 client.create_watch(&WatchRequest { query, label, ..WatchRequest::default() }).await?,
                 |watch| watch.id + "\n",

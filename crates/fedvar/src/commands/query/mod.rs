@@ -92,6 +92,9 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         return Ok(ExitCode::SUCCESS);
     }
+    if arguments.by_site && !matches!(format, Format::Table | Format::Json) {
+        eprintln!("warning: --by-site has no effect on an export; the table and JSON have each site's answer");
+    }
     let has_limit = arguments.request.limit.is_some();
     let mut document = match &arguments.id {
         Some(id) => fetch_answer(&client, id).await?,
