@@ -1,27 +1,31 @@
-# Counts use only the first 64 affected bases (open)
+# Counts used only the first 64 affected bases
 
 **Found by** an independent tester of 0.4. Nine gVCFs without reads in bases 81 to 120 of (CAG)40 were *called* for a deletion of one unit, so its
-frequency was 0.05 instead of 0.5. The verdict is right, because a witness is tested at every base.
+frequency was 0.05 instead of 0.5. The verdict was right, because a witness is tested at every base.
 
 **Cause.** Tracks hold numbers of people, with corrections that give the lowest callability over any 64 bases. A block holds them for 64 bases past its end.
+A dataset must also count a variant that only another dataset lists, so it cannot wait for its own row.
 
-**Not fixed.** Two designs were worked out, and neither was built.
+**Fix.** Only an indel in a tandem repeat has a longer interval, and all short deletions of one repeat have the same, as have its insertions. So the reference
+names every interval that can be asked. Where somebody's callability falls after the 64th base of one, the builder writes *repeat rows* with those people, once with each
+callability, and counts its own indels there over all bases. Their difference corrects the baseline.
 
-| Design | Why not |
+They are ordinary rows with an ALT that no count includes. Groups, masks, the division by sex, resident counts and the merge of files' summaries therefore needed no code.
+A summary of 0.4 has neither the rows nor the longer classes, so it stays consistent, and gets both with its next version. An update without a reference takes the repeats from the previous rows.
+
+| Other design | Why not |
 | --- | --- |
-| Correct each person from Calls pages | Only a lookup can. A region's rows add baselines at the coordinator, so a row and its variant would disagree. Lists and annotations would lose resident counts for every indel in a long repeat, and read whole pages of calls. |
-| The lowest count over consecutive windows | It is not exact where different people lack different parts, and subtracts twice a person who is on the variant's line. |
+| A bound of 126, the most that the format allows. It was built and taken back. | It only moves the limit, and makes every summary of gVCFs 6 to 8% larger. With a summary that was written with 64, one person gave 2 missing and -1 called. |
+| The worker corrects each long repeat of a region from Calls pages | It needs no format, but every list of rows would read a Calls page for each such repeat, in a second round trip. |
+| The coordinator looks up the long indels after the merge | Waiting queries, spilled rows and hot blocks would each need a second phase. |
+| The lowest count over consecutive windows | It is not exact where different people lack different parts. |
 
-**A higher bound was built and taken back.** The format allows 126 bases at most: `keys/unpack.rs` has a window of 128 bits, and a correction's distance is one byte.
+**Cost.** A builder tests the 63 bases before each position where a callability can fall, with 49 shifts of one word. Queries of a dataset's summary read nothing more.
+Each repeat with such a person adds up to four rows, and about 80 bytes of resident keys. The generated data has no long repeats, so their number in real genomes is not measured.
+0.4 refuses a summary with such rows, which it would count wrongly.
 
-| With 126 in place of 64 | Result |
-| --- | --- |
-| The test below, whose repeat has 120 bases | It passes. A longer repeat is as wrong as before. |
-| The summary of 300 gVCFs of `hospitals` (scale 0.05, 10 sites): genomes, and exomes | 4.34 to 4.60 MB (+6%), and 707 to 765 kB (+8%) |
-| A summary that was written with 64, of one person with gaps 80 bases apart | 2 missing people, and -1 called |
+**What remains.** A substitution of 65 to 999 bases is counted at its first 64, and a structural variant of that size at its POS. An indel in a perfect repeat of over 10 kb is counted at its first 64 too: without that bound, a test whose reference is 156 Mb of `A` timed out. The manual states these. An update of one shard of a
+summary reads the 1,000 bases around it, so a longer repeat across that edge needs `--rebuild`.
 
-The last row decided. Summaries of 0.4 stay valid, so each dataset would need its own bound in every baseline, key and hot block, and every summary would grow, only to move the limit.
-
-An exact fix needs corrections for whole repeats in the summary's format. The manual now states the limit for called people too.
-
-**Test.** `test_person_without_reads_at_the_end_of_a_repeat_is_missing` in `test_long_repeats.py` is expected to fail.
+**Test.** `tests/counts/test_long_repeats.py` compares lookups, lists, rows, groups and hot blocks with a model of each base, on files, both kinds of summary and resident counts,
+before and after a withdrawal. `finder_lists_the_indels_of_each_long_repeat` compares the repeats with every left-aligned indel.

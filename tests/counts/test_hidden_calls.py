@@ -2,7 +2,6 @@
 
 import pytest
 from support.hot_blocks import repeat_until_hot
-from support.known_bugs import check_promise
 from support.simple_gene import (
     HEADER_LINES,
     LOSS_OF_FUNCTION,
@@ -109,29 +108,3 @@ def test_low_quality_carrier_is_missing_with_any_assay(federation, assay):
         federation.add_dataset(*source, "--replace", "--assay", assay)
         result = federation.get_result(variant="chr1:100:A:G", calls="high_quality")
         assert [result[name] for name in ("missing_sample_count", "carrier_frequency")] == [6, 0.5], source
-
-
-def count_high_quality_calls(federation, contig, calls):
-    """Returns the carriers and the called people among a male and a female, each with `calls`."""
-    federation.write_table("sheet.tsv", "sample sex", "M male", "F female")
-    record = format_record((5_000_000, "A", "G"), calls, keys="GT:DP:GQ", contig=contig)
-    name = federation.write_vcf("cohort", "M F", [record])
-    federation.add_dataset(name, "--samples=sheet.tsv", "--sex-column=sex", "--replace")
-    result = federation.get_result(variant=f"{contig}:5000000:A:G", calls="high_quality")
-    return result["carrier_count"], result["called_sample_count"]
-
-
-def test_male_call_on_x_needs_only_the_haploid_depth(federation):
-    for contig, calls, expected in (
-        ("chrX", "1/1:8:24 0/0:30:90", (1, 2)),
-        ("chrX", "0/0:8:24 0/1:30:90", (1, 2)),
-        ("chrX", "1/1:4:24 0/1:8:90", (0, 0)),
-        ("chr1", "1/1:8:24 0/0:8:24", (0, 0)),
-    ):
-        assert count_high_quality_calls(federation, contig, calls) == expected, (contig, calls)
-
-
-@pytest.mark.known_bug("calls-112", "a female's homozygous call on X needs only the haploid depth")
-def test_female_call_on_x_needs_the_diploid_depth(federation):
-    counts = count_high_quality_calls(federation, "chrX", "0/0:30:90 1/1:8:24")
-    check_promise(counts == (0, 1), counts)

@@ -166,8 +166,9 @@ def test_pseudoautosomal_call_needs_the_diploid_depth(federation):
     register_reference(federation, {"chrX": "A" * 156_040_895, "chrY": "A" * 100_000})
     loci = [("chrX", 50_000), ("chrX", 5_000_000), ("chrX", 155_800_000), ("chrY", 60_000)]
     records = [f"{contig} {position} . A G . PASS . GT:DP:GQ 1/1:8:24 0/0:8:24 0/1:30:90" for contig, position in loci]
+    federation.write_table("sheet.tsv", "sample sex", "A male", "B male", "C female")
     for source in list_sources(federation, [federation.write_vcf("trio", "A B C", records)]):
-        assert register_source(federation, source).returncode == 0
+        assert register_source(federation, source, "--samples=sheet.tsv", "--sex-column=sex").returncode == 0
         variants = [f"chrX:{position}:A:G" for _, position in loci]
         entries = federation.get_result(variants=variants, calls="high_quality")["variants"]
         counts = [(entry["carrier_count"], entry["called_sample_count"]) for entry in entries]

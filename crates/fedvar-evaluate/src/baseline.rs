@@ -15,6 +15,7 @@ use crate::callability::Callability;
 use crate::counts::VariantCounts;
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
+use crate::long_repeats::RepeatIndels;
 use crate::prefetch::{prefetch_item, prefetch_prefix};
 use crate::track::{TrackCursor, Tracks};
 use crate::track_steps::MAX_COUNTED_BASE_COUNT;
@@ -23,7 +24,7 @@ use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 const MAX_PREFETCH_SIZE: usize = 4 << 10;
 
 /// Returns the bases whose callability counts for the variant `key` of `types`: the affected bases of a small variant,
-/// and POS for any other.
+/// as far as tracks count them, and POS for any other.
 #[inline]
 pub(crate) fn find_counted_bases(key: &RowKey<'_>, types: TypeSet, has_version_4_blocks: bool) -> Interval {
     let position = key.span.start;
@@ -290,6 +291,8 @@ pub struct Baseline {
     pub(crate) coverage: ContigCoverage,
     pub(crate) person_counts: Vec<u32>,
     pub(crate) tracks: Vec<Tracks>,
+    /// Sorted. What the [repeat rows](crate::long_repeats) add to the counts from `tracks`.
+    pub(crate) repeat_counts: Vec<(RepeatIndels, VariantCounts)>,
 }
 
 impl Baseline {
@@ -298,9 +301,24 @@ impl Baseline {
     }
 
     /// Adds the baseline of a later selection. Both can have the tracks of one stored block, or overlapping ones.
-    pub(crate) fn append(&mut self, Self { coverage, person_counts: _, tracks }: Self) {
+    pub(crate) fn append(&mut self, Self { coverage, person_counts: _, tracks, repeat_counts }: Self) {
+        repeat_counts.into_iter().for_each(|(indels, counts)| self.add_repeat_counts(indels, counts));
         self.coverage.append(&coverage);
         self.add_tracks(tracks);
+    }
+
+    pub(crate) fn add_repeat_counts(&mut self, indels: RepeatIndels, counts: VariantCounts) {
+        match self.repeat_counts.binary_search_by_key(&indels, |entry| entry.0) {
+            Ok(index) => self.repeat_counts[index].1 += counts,
+            Err(index) => self.repeat_counts.insert(index, (indels, counts)),
+        }
+    }
+
+    /// Returns what must be added to the counts of [`Self::as_view`] for a variant that is one of `indels`.
+    #[inline]
+    pub(crate) fn get_repeat_counts(&self, indels: Option<RepeatIndels>) -> VariantCounts {
+        let index = indels.and_then(|indels| self.repeat_counts.binary_search_by_key(&indels, |entry| entry.0).ok());
+        index.map_or_else(VariantCounts::default, |index| self.repeat_counts[index].1)
     }
 
     /// Keeps the tracks ascending and disjoint, which every cursor requires.
@@ -346,17 +364,17 @@ impl Baseline {
     /// Returns a copy that serves only [`Self::lacks_variant`].
     pub fn copy_without_content(&self) -> Self {
         let tracks = self.tracks.iter().map(|tracks| Tracks { interval: tracks.interval, bytes: Default::default() });
-        Self { coverage: self.coverage.clone(), person_counts: Vec::new(), tracks: tracks.collect() }
+        Self { coverage: self.coverage.clone(), tracks: tracks.collect(), ..Self::default() }
     }
 
     pub fn byte_count(&self) -> usize {
-        self.tracks.iter().map(|tracks| tracks.bytes.len()).sum()
+        self.tracks.iter().map(|tracks| tracks.bytes.len()).sum::<usize>() + size_of_val(&*self.repeat_counts)
     }
 }
 
 /// A [`Baseline`] that is added to variants in ascending order of position, by a [`crate::BaselineSum`].
 pub struct BaselineCursor {
-    baseline: Arc<Baseline>,
+    pub(crate) baseline: Arc<Baseline>,
     cursor: TracksCursor,
 }
 
@@ -367,7 +385,7 @@ impl BaselineCursor {
     /// Starts to load what the next [`crate::BaselineSum::add_baseline`] reads first.
     #[inline]
     pub fn prefetch_baseline(&self) {
-        let Baseline { coverage, person_counts, tracks } = &*self.baseline;
+        let Baseline { coverage, person_counts, tracks, .. } = &*self.baseline;
         coverage.prefetch_lists();
         prefetch_item(person_counts, 0);
         match (self.cursor.index, tracks.first()) {
@@ -379,7 +397,9 @@ impl BaselineCursor {
 
     /// As [`Self::count_variant`], for a variant at any position. It does not move the cursor.
     pub fn peek_variant(&self, key: &RowKey<'_>) -> Result<VariantCounts, EvaluateError> {
-        self.baseline.as_view().count_variant(key, key.classify())
+        let mut counts = self.baseline.as_view().count_variant(key, key.classify())?;
+        counts += self.baseline.get_repeat_counts(RepeatIndels::from_key(key));
+        Ok(counts)
     }
 
     pub fn new(baseline: impl Into<Arc<Baseline>>) -> Self {

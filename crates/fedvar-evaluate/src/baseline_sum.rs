@@ -15,6 +15,7 @@ use crate::callability::Callability;
 use crate::counts::VariantCounts;
 use crate::coverage::VariantCoverage;
 use crate::key::RowKey;
+use crate::long_repeats::RepeatIndels;
 use crate::track::{TrackCursor, Tracks};
 use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
@@ -224,12 +225,16 @@ fn add_steps(
 pub struct BaselineSum {
     index: RowIndex,
     sums: Vec<PeopleSum>,
+    /// The index of each row that is an indel in a long repeat, and the sum of its [`Baseline::get_repeat_counts`].
+    ///
+    /// [`Baseline::get_repeat_counts`]: crate::Baseline::get_repeat_counts
+    repeat_rows: Vec<(usize, RepeatIndels, VariantCounts)>,
 }
 
 impl BaselineSum {
     /// Starts a sum for `keys`, which ascend. Its memory is proportional to the distance between their starts.
     pub fn new<'k>(keys: impl Iterator<Item = RowKey<'k>>) -> Self {
-        let mut index = RowIndex::default();
+        let (mut index, mut repeat_rows) = (RowIndex::default(), Vec::new());
         let RowIndex { rows, types, ranks, long_rows, max_end, link_heads, links, max_distances } = &mut index;
         rows.reserve(keys.size_hint().0);
         for (row_index, key) in keys.enumerate() {
@@ -241,6 +246,8 @@ impl BaselineSum {
             let bases = find_counted_bases(&key, row_types, false);
             debug_assert!(bases.start <= span.start + 1, "only an anchor base precedes the counted bases");
             rows.push(SummedRow { span, bases, type_index });
+            repeat_rows
+                .extend(RepeatIndels::from_key(&key).map(|indels| (row_index, indels, VariantCounts::default())));
             let offset = (span.start - rows[0].span.start) as usize;
             let last_offset = (bases.end.max(bases.start) - rows[0].span.start) as usize;
             // Each base counts its rows here, and the rows before it afterwards.
@@ -262,7 +269,7 @@ impl BaselineSum {
         }
         let mut row_count = 0;
         ranks.iter_mut().for_each(|rank| row_count += std::mem::replace(rank, row_count));
-        Self { index, sums: Vec::new() }
+        Self { index, sums: Vec::new(), repeat_rows }
     }
 
     /// Adds the baseline of `cursor` to the rows that start in `starts`. They follow its rows of earlier sums.
@@ -275,6 +282,9 @@ impl BaselineSum {
         }
         let mut row = starts.start.checked_sub(1).map_or(0, |position| index.count_rows_through(position));
         let (end_row, mut coverages) = (index.count_rows_through(starts.end), Vec::new());
+        for (_, indels, counts) in self.repeat_rows.iter_mut().filter(|entry| (row..end_row).contains(&entry.0)) {
+            *counts += cursor.baseline.get_repeat_counts(Some(*indels));
+        }
         while row < end_row {
             let SummedRow { span, type_index, .. } = index.rows[row];
             let (baseline, tracks) = cursor.seek_tracks(span.start, index.types[type_index])?;
@@ -310,6 +320,7 @@ impl BaselineSum {
     /// Adds the sum to the counts of each row.
     pub fn add_to_rows<T>(&self, rows: &mut [T], get_counts: impl Fn(&mut T) -> &mut VariantCounts) {
         assert_eq!(rows.len(), self.index.rows.len(), "the rows are those of `new`");
+        self.repeat_rows.iter().for_each(|&(index, _, counts)| *get_counts(&mut rows[index]) += counts);
         // Each has the distinct counts of one person, and by row the number of such people.
         let mut columns = Vec::<(VariantCounts, Vec<i32>)>::new();
         let mut person_counts = vec![0; rows.len()];

@@ -255,10 +255,23 @@ impl Call {
     pub(crate) fn apply_filter(self, filter: Option<CallFilter>) -> Self {
         let Some(filter) = filter.filter(|_| self.has_low_quality()) else { return self };
         let quality_bits = if self.is_carrier() { self.bits & QUALITY_MASK } else { 0 };
-        match filter {
-            CallFilter::All => Self { bits: self.bits & !QUALITY_MASK | quality_bits, ..self },
-            CallFilter::HighQuality => Self::from_bits(self.bits & repeat_for_passing(IS_LISTED) | quality_bits),
+        // A line's call has at most one fact.
+        match (filter, self.get_haploid_quality(false)) {
+            (CallFilter::All, Some(_)) if !self.is_carrier() => Self::from_bits(self.bits & !QUALITY_MASK),
+            (CallFilter::All, _) => Self { bits: self.bits & !QUALITY_MASK | quality_bits, ..self },
+            (CallFilter::HaploidHighQuality, Some(quality)) => {
+                let is_passing = self.select_bits(true) & IS_LISTED != 0;
+                let quality_bits = if self.is_carrier() { encode_annotations(quality, None, is_passing) } else { 0 };
+                Self::from_bits(self.bits & !QUALITY_MASK | quality_bits)
+            }
+            _ => Self::from_bits(self.bits & repeat_for_passing(IS_LISTED) | quality_bits),
         }
+    }
+
+    /// Returns the highest [`LineFact::HaploidQuality`].
+    #[inline]
+    pub(crate) fn get_haploid_quality(&self, pass_only: bool) -> Option<CallQuality> {
+        self.iter_facts(pass_only).filter_map(LineFact::get_haploid_quality).max()
     }
 
     #[inline]

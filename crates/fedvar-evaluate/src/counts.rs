@@ -119,7 +119,8 @@ impl VariantCounts {
         }
         add(&mut self.filtered_carrier_count, call.is_filtered_carrier().into());
         add(&mut self.uncounted_evidence_count, genotype.is_uncounted_evidence.into());
-        let quality = call.get_quality(pass_only);
+        let haploid_quality = if coverage.ploidy == Some(1) { call.get_haploid_quality(pass_only) } else { None };
+        let quality = call.get_quality(pass_only).max(haploid_quality);
         add(&mut self.low_quality_carrier_count, (quality == Some(CallQuality::Low)).into());
         add(&mut self.unknown_quality_carrier_count, (quality == Some(CallQuality::Unknown)).into());
         if genotype.copy_count == 0 {

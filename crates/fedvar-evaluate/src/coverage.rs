@@ -9,6 +9,7 @@ use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_inte
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
+use crate::block::HaploidPeople;
 use crate::call::get_profile_bit;
 use crate::prefetch::prefetch_item;
 use crate::strata::{FileProfile, Strata};
@@ -239,6 +240,14 @@ impl ContigCoverage {
     pub(crate) fn find_ploidy(&self, stratum: u32, position: u64) -> Option<u8> {
         let ploidy = (*self.ploidies.get(stratum as usize)?)?;
         (!overlaps_any(self.interval_lists.last()?, Interval::new(position, position))).then_some(ploidy)
+    }
+
+    /// Returns the people of `strata` who have one copy of the contig. It [`Self::has_ploidies`].
+    pub(crate) fn list_haploid_people(&self, strata: &Strata) -> HaploidPeople {
+        HaploidPeople {
+            people: strata.select_people(|stratum| self.ploidies.get(stratum as usize) == Some(&Some(1))),
+            pseudoautosomal_intervals: self.interval_lists.last().cloned().unwrap_or_default(),
+        }
     }
 
     /// Returns whether the record of a structural variant at `position` can be in a missing shard.

@@ -176,7 +176,7 @@ impl<'a> RowKey<'a> {
         self.get_deleted_bases().is_some_and(|deleted_bases| deleted_bases.contains(bases))
     }
 
-    /// Returns whether the row is no variant, but a [`PossibleInterval`].
+    /// Returns whether the row is no variant, but a [`PossibleInterval`] or a [`crate::RepeatRow`].
     #[inline(always)]
     pub fn is_possible(&self) -> bool {
         self.alternate.starts_with(POSSIBLE_ROW_PREFIX)

@@ -25,6 +25,7 @@ pub mod key;
 mod keys;
 mod line_facts;
 mod long_intervals;
+mod long_repeats;
 mod lookup_results;
 mod merged;
 mod operation;
@@ -48,7 +49,8 @@ pub use answer::{
 pub use baseline::{Baseline, BaselineCursor};
 pub use baseline_sum::BaselineSum;
 pub use block::{
-    Block, BlockMasker, BlockTotals, ClassMembers, Detail, Row, RowReader, SliceTotals, StrataMapping, Totals,
+    Block, BlockMasker, BlockTotals, ClassMembers, Detail, HaploidPeople, Row, RowReader, SliceTotals, StrataMapping,
+    Totals,
 };
 pub use build::{
     BlockBuilder, BlockOptions, CallSpans, CalledSpan, FileColumns, Line, SampleNumbering, sort_by_integer,
@@ -71,6 +73,7 @@ pub use keys::{
 };
 pub use line_facts::LineFact;
 pub use long_intervals::{LongInterval, POSSIBLE_CARRIER, UNCALLED_POSSIBLE_CARRIER};
+pub use long_repeats::{RepeatIndels, RepeatRow, measure_repeat_overhang};
 pub use lookup_results::LookupResults;
 pub use merged::build::{PartContent, PartRows};
 pub use merged::lookup::{BlockLookup, BlockQuery};

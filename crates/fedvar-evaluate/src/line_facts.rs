@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use fedvar_genome::varint::{read_varint, read_varint_u32, write_varint};
 
+use crate::quality::CallQuality;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LineFact {
     /// The line calls the person, in a file whose profile shares the last profile bit and has this index.
@@ -18,9 +20,15 @@ pub enum LineFact {
     WithdrawnEvidence,
     /// The FORMAT/PS of a call with a [`crate::Genotype::haplotype_index`].
     PhaseSet(u32),
+    /// A homozygous call on X or Y has [`CallQuality::Low`] only by its depth, and this quality if the person is haploid.
+    HaploidQuality(CallQuality),
 }
 
 impl LineFact {
+    pub(crate) fn get_haploid_quality(self) -> Option<CallQuality> {
+        if let Self::HaploidQuality(quality) = self { Some(quality) } else { None }
+    }
+
     pub(crate) fn get_phase_set(self) -> Option<u32> {
         if let Self::PhaseSet(phase_set) = self { Some(phase_set) } else { None }
     }
@@ -73,6 +81,7 @@ impl LineFacts {
                     write_varint(people_hash, output);
                 }
                 LineFact::WithdrawnEvidence => write_code(3),
+                LineFact::HaploidQuality(quality) => write_code(5 + u8::from(quality == CallQuality::High)),
                 LineFact::PhaseSet(phase_set) => {
                     write_code(4);
                     write_varint(phase_set.into(), output);
@@ -97,6 +106,8 @@ impl LineFacts {
                 2 => LineFact::SharedEvidence { people_hash: read_varint(input)? },
                 3 => LineFact::WithdrawnEvidence,
                 4 => LineFact::PhaseSet(read_varint_u32(input)?),
+                5 => LineFact::HaploidQuality(CallQuality::Unknown),
+                6 => LineFact::HaploidQuality(CallQuality::High),
                 _ => return None,
             };
             Some((fact, code & 1 == 1))

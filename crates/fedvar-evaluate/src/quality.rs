@@ -16,10 +16,13 @@ pub enum CallFilter {
     All,
     /// A call with [`CallQuality::Low`] is missing.
     HighQuality,
+    /// The same for haploid people, whose calls have their [`crate::LineFact::HaploidQuality`]. No query has it:
+    /// see [`crate::HaploidPeople::join_blocks`].
+    HaploidHighQuality,
 }
 
 /// In the order of merging: a person has the highest of their calls with the variant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum CallQuality {
     /// It fails a threshold.
     Low,

@@ -8,7 +8,8 @@ use fedvar_genome::interval::Interval;
 
 use crate::callability::Callability;
 
-/// Counts use at most this many affected bases of a variant, so a block holds the callability of as many after it.
+/// Tracks count at most this many affected bases of a variant, so a block holds the callability of as many after it.
+/// See [`crate::RepeatRow`] for an indel with more.
 pub const MAX_COUNTED_BASE_COUNT: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

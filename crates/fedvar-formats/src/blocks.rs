@@ -5,6 +5,7 @@ use fedvar_evaluate::{
     Genotype, Line, LineFact, RowKey, SitesOnlyEvidence, Strata,
 };
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::Variant;
 
 use crate::records::{RecordAllele, RecordBatch, Records};
@@ -61,6 +62,12 @@ impl<'a> SortedLines<'a> {
             lines.sort_by_key(RecordLine::variant);
         }
         Self { lines, spans }
+    }
+
+    /// Does [`CallSpans::find_long_repeats`].
+    pub fn with_long_repeats(mut self, sequence: Option<&dyn ContigSequence>) -> Self {
+        self.spans.find_long_repeats(sequence);
+        self
     }
 
     pub fn get_spans(&self) -> &CallSpans {

@@ -74,6 +74,7 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
         runs: &runs,
         kept: None,
         excluded_people: &excluded_people,
+        assembly: Assembly(options.reference),
         assignment: None,
         coverage: Default::default(),
     };

@@ -182,7 +182,7 @@ impl Block {
     }
 
     /// Does [`Self::visit_encoded_changes`], and decodes each set.
-    fn visit_sets(
+    pub(super) fn visit_sets(
         &self,
         interval: Interval,
         number_count: u32,

@@ -4,6 +4,7 @@
 
 mod callability;
 mod callability_cursor;
+mod haploid;
 mod masking;
 mod refinement;
 mod row;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::callability::{DISTANCE_SHIFT, IS_ONE_PERSON, IS_TRANSIENT, ROW_SET_MARKER};
 pub(crate) use self::callability_cursor::{CallabilityCursor, CallabilitySets};
+pub use self::haploid::HaploidPeople;
 pub use self::masking::BlockMasker;
 pub use self::refinement::StrataMapping;
 pub(crate) use self::row::REMAINDER_MARKER;

@@ -7,6 +7,7 @@ mod encoder;
 mod line;
 mod queue;
 mod radix_sort;
+mod repeats;
 mod spans;
 
 use fedvar_genome::interval::Interval;
@@ -27,9 +28,11 @@ use crate::block::{Block, ClassMembers, Detail};
 use crate::call::{Call, CallClass, SitesOnlyEvidence};
 use crate::callability::Callability;
 use crate::key::RowKey;
+use crate::long_repeats::RepeatIndels;
 use crate::quality::CallFilter;
 use crate::sample_set::{Members, PersonNumber};
 use crate::strata::{NO_STRATUM, Strata};
+use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
 /// Takes the variants that overlap one interval in ascending order. It ignores people who are in no stratum.
 pub struct BlockBuilder<'a> {
@@ -46,6 +49,9 @@ pub struct BlockBuilder<'a> {
     position: u64,
     row_position: u64,
     queue: ChangeQueue<'a>,
+    /// Those that start in `interval`, and the number of them whose repeat rows are written.
+    repeat_indels: &'a [RepeatIndels],
+    written_repeat_count: usize,
     base: BaseCalls,
     marked_columns: MarkedColumns,
     /// The people whose entry in `base` is that over the bases of the current row, each with the entry before.
@@ -65,7 +71,10 @@ impl<'a> BlockBuilder<'a> {
     /// If `options` has both [`Detail::Carriers`] and [`Detail::Calls`].
     pub fn new(strata: &'a Strata, interval: Interval, spans: &'a CallSpans, options: &[BlockOptions]) -> Self {
         let strata_by_person = strata.get_strata_by_person();
-        let queue = ChangeQueue::new(spans, interval, strata, options);
+        let repeat_indels = spans.select_repeat_indels(interval);
+        let bases = interval.extend_right(MAX_COUNTED_BASE_COUNT);
+        let bases = repeat_indels.iter().fold(bases, |bases, indels| bases.enclose(indels.span));
+        let queue = ChangeQueue::new(spans, bases, strata, options);
         let person_count = if queue.find_next_position().is_none() { 0 } else { strata_by_person.len() };
         let encoded_detail = options.iter().map(|options| options.detail).max().unwrap_or(Detail::Counts);
         assert!(options.iter().all(|options| [Detail::Counts, encoded_detail].contains(&options.detail)));
@@ -83,6 +92,8 @@ impl<'a> BlockBuilder<'a> {
             base: BaseCalls::new(person_count),
             marked_columns: MarkedColumns::default(),
             queue,
+            repeat_indels,
+            written_repeat_count: 0,
             replaced_callabilities: Vec::new(),
             calls: Vec::new(),
             listed_people: Vec::new(),
@@ -147,10 +158,13 @@ impl<'a> BlockBuilder<'a> {
         let span = key.get_certain_interval();
         assert!(span.start >= self.row_position && span.overlaps(self.interval), "the row at {span:?} is misplaced");
         self.row_position = span.start;
-        self.apply_changes(span.start);
-        self.queue.read_ahead(span.start);
-        self.start_position(span.start);
-        let bases = find_counted_bases(key, key.classify(), self.strata.has_version_4_blocks);
+        self.push_repeat_rows(span.start);
+        let bases = match RepeatIndels::from_key(key).filter(|indels| self.repeat_indels.binary_search(indels).is_ok())
+        {
+            Some(indels) => indels.get_affected_bases(),
+            None => find_counted_bases(key, key.classify(), self.strata.has_version_4_blocks),
+        };
+        self.advance_to_row(span.start);
         for change in self.queue.get_changes().changes.iter().take_while(|change| change.position <= bases.end) {
             let old = self.base.callabilities[change.person as usize];
             let new = if change.position <= bases.start { change.new } else { old.combine_bases(change.new) };
@@ -159,6 +173,13 @@ impl<'a> BlockBuilder<'a> {
                 self.base.set_callability(change.person, new);
             }
         }
+    }
+
+    #[inline]
+    fn advance_to_row(&mut self, position: u64) {
+        self.apply_changes(position);
+        self.queue.read_ahead(position);
+        self.start_position(position);
     }
 
     #[inline]
@@ -216,7 +237,8 @@ impl<'a> BlockBuilder<'a> {
 
     /// Returns one list of blocks for each of the options. The intervals of each list tile the builder's.
     pub fn finish(mut self) -> Vec<Vec<Block>> {
-        self.apply_changes(u64::MAX);
+        self.push_repeat_rows(u64::MAX);
+        self.apply_changes(self.interval.end + MAX_COUNTED_BASE_COUNT);
         self.encoders.into_iter().map(|encoder| encoder.finish(self.interval.end)).collect()
     }
 

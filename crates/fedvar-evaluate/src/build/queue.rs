@@ -45,12 +45,12 @@ pub(super) struct ChangeQueue<'a> {
 }
 
 impl<'a> ChangeQueue<'a> {
-    /// Yields the changes in `interval` and in the bases after it whose callability a block holds.
-    pub fn new(spans: &'a CallSpans, interval: Interval, strata: &'a Strata, options: &[BlockOptions]) -> Self {
+    /// Yields the changes in `bases`.
+    pub fn new(spans: &'a CallSpans, bases: Interval, strata: &'a Strata, options: &[BlockOptions]) -> Self {
         let needs_steps = options.iter().any(|options| options.detail < Detail::Calls);
         let groups_changes = options.iter().any(|options| options.detail == Detail::Calls);
         let (strata_by_person, stratum_count) = (strata.get_strata_by_person(), strata.person_counts().len() as u32);
-        let sweep = ChangeSweep::new(spans, interval.extend_right(MAX_COUNTED_BASE_COUNT), strata_by_person);
+        let sweep = ChangeSweep::new(spans, bases, strata_by_person);
         let step_counter = (needs_steps && !sweep.next_changes.is_empty())
             .then(|| StepCounter::new(strata_by_person, stratum_count, None));
         let (people, changes, steps, removed_counts) = Default::default();

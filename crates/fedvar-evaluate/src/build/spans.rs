@@ -2,14 +2,16 @@
 
 use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
+use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant_type::TypeSet;
 
-use super::{FileColumns, Line};
+use super::{FileColumns, Line, sort_by_integer};
 use crate::EvaluateError;
 use crate::block::{Block, ClassMembers, Detail};
 use crate::call::Call;
 use crate::callability::Callability;
 use crate::key::RowKey;
+use crate::long_repeats::{RepeatIndels, list_repeat_indels};
 use crate::quality::CallFilter;
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, encode_list};
 use crate::track_steps::MAX_COUNTED_BASE_COUNT;
@@ -90,6 +92,8 @@ pub struct CalledSpan {
     /// The number of called alleles. It is 0 for a block with a missing call.
     pub ploidy: u8,
     pub has_low_quality: bool,
+    /// Its quality is not low if the person is haploid: see [`crate::LineFact::HaploidQuality`].
+    pub has_haploid_quality: bool,
 }
 
 /// The spans of a dataset's files, in any order. Each file has its own `file_number`.
@@ -103,6 +107,9 @@ pub struct CallSpans {
     /// from stored blocks, whose calls are filtered already.
     pub(super) call_filter: Option<CallFilter>,
     has_low_quality_calls: bool,
+    has_haploid_calls: bool,
+    /// Sorted. Blocks count these over all their affected bases, and so need the spans up to their ends.
+    repeat_indels: Vec<RepeatIndels>,
 }
 
 impl CallSpans {
@@ -115,16 +122,59 @@ impl CallSpans {
         self.has_low_quality_calls
     }
 
+    /// Returns false if [`CallFilter::HaploidHighQuality`] keeps the same calls as [`CallFilter::HighQuality`].
+    pub fn has_haploid_calls(&self) -> bool {
+        self.has_haploid_calls
+    }
+
+    /// Finds the long repeats in which somebody's callability falls. Call it after the last span was added.
+    ///
+    /// The spans must be complete for the [`crate::measure_repeat_overhang`] of each block.
+    pub fn find_long_repeats(&mut self, sequence: Option<&dyn ContigSequence>) {
+        let Some(sequence) = sequence else { return };
+        let find_fall = |span: &CallSpan| match span.effect {
+            Effect::Call(callability) if !Callability::NONE.exceeds(callability) => span.interval.end + 1,
+            Effect::CarriedVariant => span.interval.end + 1,
+            Effect::Call(_) | Effect::NoCall | Effect::HalfCall | Effect::UncalledSegment => span.interval.start,
+        };
+        let mut positions = Vec::from_iter(self.spans.iter().map(find_fall));
+        let first_position = positions.iter().copied().min().unwrap_or(0);
+        sort_by_integer(&mut positions, |position| position - first_position);
+        positions.dedup();
+        self.repeat_indels = list_repeat_indels(sequence, &positions);
+    }
+
+    /// Replaces [`Self::find_long_repeats`] for spans that all come from the blocks with the repeat rows of `indels`.
+    pub fn set_long_repeats(&mut self, mut indels: Vec<RepeatIndels>) {
+        indels.sort_unstable();
+        indels.dedup();
+        self.repeat_indels = indels;
+    }
+
+    /// Returns whether the blocks of `interval` can have repeat rows.
+    pub fn has_long_repeats(&self, interval: Interval) -> bool {
+        !self.select_repeat_indels(interval).is_empty()
+    }
+
+    /// Returns those that start in `interval`.
+    pub(super) fn select_repeat_indels(&self, interval: Interval) -> &[RepeatIndels] {
+        let count_indels = |position| self.repeat_indels.partition_point(|indels| indels.span.start < position);
+        &self.repeat_indels[count_indels(interval.start)..count_indels(interval.end + 1)]
+    }
+
     /// Adds a span of a file with blocks.
     #[inline]
     pub fn add_column(
         &mut self,
         (file_number, file): (u32, &FileColumns),
-        &CalledSpan { column, span: interval, kind, mut ploidy, has_low_quality }: &CalledSpan,
+        &CalledSpan { column, span: interval, kind, mut ploidy, has_low_quality, has_haploid_quality }: &CalledSpan,
     ) {
         self.has_low_quality_calls |= has_low_quality;
-        if has_low_quality && self.call_filter == Some(CallFilter::HighQuality) {
-            ploidy = 0;
+        self.has_haploid_calls |= has_haploid_quality;
+        match self.call_filter {
+            Some(CallFilter::HighQuality) if has_low_quality => ploidy = 0,
+            Some(CallFilter::HaploidHighQuality) if has_low_quality && !has_haploid_quality => ploidy = 0,
+            _ => {}
         }
         let content = file.profile.content;
         let effect = match (ploidy, kind) {
@@ -192,6 +242,7 @@ impl CallSpans {
         let source = SpanSource::from_column(file_number, file, 0);
         line.visit_calls(Detail::Calls, |call, column_count, members| {
             self.has_low_quality_calls |= call.has_low_quality();
+            self.has_haploid_calls |= call.get_haploid_quality(false).is_some();
             let effect = select_effect(&call.apply_filter(self.call_filter)).filter(|_| column_count > 0);
             let mut add_column = |column| {
                 people.push(file.numbering.get_person(column).0);

@@ -46,6 +46,7 @@ impl Evaluator<'_> {
         let bases = find_counted_bases(key, types, self.coverage.has_version_4_blocks);
         for block in select_blocks(blocks, Interval::new(key.span.start, key.span.start))? {
             callabilities = block.list_callabilities(bases, number_count)?;
+            self.apply_repeat_row(key, std::slice::from_ref(block), &mut callabilities)?;
         }
         for (person, class) in self.merge_people(rows, decoder)? {
             calls[person.0 as usize] = class.call;

@@ -15,6 +15,7 @@ use crate::block::{Block, Row};
 use crate::call::CallClass;
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
+use crate::long_repeats::{RepeatIndels, RepeatRow};
 use crate::lookup_results::LookupResults;
 use crate::operation::Lookup;
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
@@ -86,7 +87,12 @@ impl Evaluator<'_> {
         let mut has_withdrawn_evidence = false;
         let mut last_end = if lookup.is_spelled_structural() { 0 } else { span.end };
         let is_count_only = self.options.is_count_only;
+        let mut repeat_rows = Vec::new();
         for row in rows.select_rows(blocks, lookup.interval)? {
+            if let Some(repeat) = RepeatRow::from_key(&row.key) {
+                repeat_rows.push((repeat, row));
+                continue;
+            }
             if is_count_only && (row.key.span.start != span.start || row.key.is_possible()) {
                 continue;
             }
@@ -146,7 +152,14 @@ impl Evaluator<'_> {
         }
         if !is_mate_search {
             self.add_variant_coverage(&key, &mut result);
-            let baselines = tracks.count_baselines(self, &key, blocks, later_lookups)?;
+            let mut baselines = tracks.count_baselines(self, &key, blocks, later_lookups)?;
+            for repeat_row in
+                repeat_rows.iter().filter(|(repeat, _)| Some(repeat.indels) == RepeatIndels::from_key(&key))
+            {
+                for (baseline, group) in baselines.iter_mut().zip(self.list_groups()) {
+                    *baseline += self.count_repeat_row(repeat_row, group)?;
+                }
+            }
             self.count_matching_rows(lookup, (&key, &baselines), blocks, &matching_rows, &mut result, &mut details)?;
         }
         if let Some(people) = &mut details.people

@@ -9,6 +9,7 @@ mod keys;
 mod lookup;
 mod possible_intervals;
 mod region;
+mod repeats;
 mod row_packer;
 mod rows;
 mod segments;
@@ -29,11 +30,12 @@ pub use self::possible_intervals::OpenTarget;
 pub use self::segments::Segment;
 pub(crate) use self::table::CallTable;
 use crate::answer::TaskAnswer;
-use crate::block::{Block, Detail, Row, RowReader};
+use crate::block::{Block, Detail, HaploidPeople, Row, RowReader};
 use crate::call::{Call, CallClass, SHARED_PROFILE_INDEX, get_profile_bit};
 use crate::counts::VariantCounts;
 use crate::coverage::{ContigCoverage, VariantCoverage};
 use crate::operation::{EvaluationOptions, Operation, Selection};
+use crate::quality::CallFilter;
 use crate::sample_set::SetDecoder;
 use crate::strata::{Group, NO_STRATUM, Strata};
 use crate::{EvaluateError, LineFact, SitesOnlyEvidence};
@@ -81,6 +83,17 @@ impl Evaluator<'_> {
             None if needs_carriers => Detail::Carriers,
             None => Detail::Counts,
         }
+    }
+
+    /// Returns the people whose calls must come from the blocks for [`CallFilter::HaploidHighQuality`].
+    pub fn find_haploid_people(&self) -> Option<HaploidPeople> {
+        self.has_haploid_people().then(|| self.coverage.list_haploid_people(self.strata))
+    }
+
+    /// Returns whether [`Self::find_haploid_people`] finds any.
+    #[inline]
+    pub fn has_haploid_people(&self) -> bool {
+        self.options.calls == CallFilter::HighQuality && self.strata.ploidies.contains(&Some(1))
     }
 
     /// `blocks` are ascending and disjoint, and hold the intervals of the operation's lookups or selection.

@@ -9,6 +9,7 @@ use super::{Evaluator, RowVisitor, scan_rows, select_blocks};
 use crate::answer::RegionAnswer;
 use crate::block::{Block, Detail, Row, RowReader};
 use crate::counts::VariantCounts;
+use crate::long_repeats::RepeatRow;
 use crate::operation::Selection;
 use crate::sample_set::{SampleSet, SetDecoder};
 use crate::{EvaluateError, Reason};
@@ -69,7 +70,12 @@ impl<'a> RowVisitor<'a> for RowLister<'_> {
 
     fn visit_row(&mut self, row: Row<'a>) -> Result<ControlFlow<()>, EvaluateError> {
         let Evaluator { options, sequence, .. } = self.evaluator;
-        if !row.key.is_possible() && options.keeps_variant(&row.key, *sequence) && self.add_row(&row)? {
+        if let Some(repeat) = RepeatRow::from_key(&row.key) {
+            for group in self.evaluator.list_groups() {
+                let counts = self.evaluator.count_repeat_row(&(repeat, row), group)?;
+                self.answer.baseline.add_repeat_counts(repeat.indels, counts);
+            }
+        } else if !row.key.is_possible() && options.keeps_variant(&row.key, *sequence) && self.add_row(&row)? {
             self.answer.evidence.counts.has_carrier = true;
             if let Some(carriers) = &mut self.carriers {
                 self.evaluator.insert_carriers(&row, &mut self.decoder, carriers)?;

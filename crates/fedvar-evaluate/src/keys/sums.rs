@@ -12,6 +12,7 @@ use super::counts::{CountsPage, StepCursor, TrackSums};
 use super::table::ChunkTable;
 use crate::baseline::find_counted_bases;
 use crate::evaluate::CallTable;
+use crate::long_repeats::{RepeatIndels, RepeatRow};
 use crate::{Evaluator, RowKey, Selection, Unsupported, VariantCounts};
 
 /// Ascending small variants of one contig, each of which matches only a row with its own alleles.
@@ -201,6 +202,10 @@ impl<'p> PageCounter<'p> {
                 && is_equal(key.reference, query.reference);
             let add_step = |step| tracks.add_step(step);
             if !is_own {
+                // Only a lookup applies a repeat row.
+                RepeatRow::from_key(&key)
+                    .is_none_or(|row| Some(row.indels) != RepeatIndels::from_key(query))
+                    .then_some(())?;
                 return self.counts.read_row(key, index, add_step).map(drop);
             }
             let is_first = own_row.replace(self.counts.read_row(*query, index, add_step)?).is_none();

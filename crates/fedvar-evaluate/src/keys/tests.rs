@@ -123,7 +123,17 @@ impl TestDataset {
             let blocks = fedvar_genome::interval::complement(&fedvar_genome::interval::merge_intervals(gaps.collect()));
             for (intervals, kind) in [(own_spans, SpanKind::Line), (blocks, SpanKind::ReferenceBlock)] {
                 for span in intervals {
-                    spans.add_column((0, &file), &CalledSpan { column, span, kind, ploidy: 2, has_low_quality: false });
+                    spans.add_column(
+                        (0, &file),
+                        &CalledSpan {
+                            column,
+                            span,
+                            kind,
+                            ploidy: 2,
+                            has_low_quality: false,
+                            has_haploid_quality: false,
+                        },
+                    );
                 }
             }
         }

@@ -18,6 +18,7 @@ use crate::baseline::create_unlisted_result;
 use crate::composite_query::CompositeQuery;
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
+use crate::long_repeats::RepeatIndels;
 use crate::sample_set::SampleSet;
 
 /// A lookup without a filter or groups.
@@ -49,6 +50,7 @@ struct LookupTarget<'a> {
     key: RowKey<'a>,
     types: TypeSet,
     affected_bases: Interval,
+    repeat_indels: Option<RepeatIndels>,
     /// Those of every base on which the baseline depends.
     tiles: Range<usize>,
 }
@@ -79,7 +81,8 @@ impl MergedBlock {
         let Some(tiles) = self.baselines.find_tiles(key.get_certain_interval().enclose(affected_bases)) else {
             return false;
         };
-        let target = LookupTarget { block: self, query, key, types, affected_bases, tiles };
+        let repeat_indels = RepeatIndels::from_key(&key);
+        let target = LookupTarget { block: self, query, key, types, affected_bases, repeat_indels, tiles };
         let (findings, own_index) = target.list_findings(&matcher);
         let composite_query = CompositeQuery::from_variant(&matcher, sequence);
         let nearby = &composite_query.map(|query| NearbyAlleles::new(self, query, own_index)).unwrap_or_default();
@@ -173,6 +176,7 @@ impl LookupTarget<'_> {
             Some(person_count) => create_unlisted_result(person_count),
             None => baseline.as_view().look_up(find_cursor(), &self.key, self.types)?,
         };
+        result.counts += baseline.get_repeat_counts(self.repeat_indels);
         let mut excluded_count = 0;
         for finding in findings {
             match *finding {

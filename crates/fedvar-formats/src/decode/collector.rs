@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use fedvar_evaluate::{CalledSpan, RowKey};
 use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::ambiguity::has_indel_code;
-use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
@@ -14,7 +13,6 @@ use fedvar_genome::normalize::{
     AlleleKind, SpanFields, classify_allele, compare_first_base, get_symbolic_id, normalize_allele, normalize_snv,
 };
 use fedvar_genome::possible_interval::{Placement, PossibleInterval, PossibleKey};
-use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet};
@@ -151,8 +149,6 @@ pub(super) struct RecordCollector<'a> {
     /// An outline still has to show whether the records have a call.
     seeks_call: bool,
     is_mitochondrial: bool,
-    /// Set if the reference is the X of a human assembly.
-    pseudoautosomal_regions: Option<[PseudoautosomalRegion; 2]>,
     call_outliner: CallOutliner,
     /// The record count and the position after the last block without an end.
     last_base_line: Option<(u64, u64)>,
@@ -167,8 +163,6 @@ impl<'a> RecordCollector<'a> {
             let key = ContigKey::new(decoder.contig_name);
             key.resolve_plink_alias().unwrap_or(key).is_mitochondrial()
         };
-        let sequence = decoder.sequence.filter(|_| !decoder.is_autosome);
-        let assembly = sequence.and_then(|sequence| HumanAssembly::from_x_length(sequence.base_count()));
         Self {
             decoder,
             genotypes,
@@ -185,7 +179,6 @@ impl<'a> RecordCollector<'a> {
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
             is_mitochondrial,
-            pseudoautosomal_regions: assembly.map(PseudoautosomalRegion::list_regions),
             call_outliner: CallOutliner::new(decoder),
             last_base_line: None,
             judge: CallJudge::default(),
@@ -542,10 +535,7 @@ impl<'a> RecordCollector<'a> {
             true if self.decoder.judges_reference_calls => JudgedCalls::All,
             true => JudgedCalls::Carriers,
         };
-        if !self.decoder.is_autosome {
-            let mut regions = self.pseudoautosomal_regions.iter().flatten();
-            self.judge.is_haploid_in_males = !regions.any(|region| region.on_x.contains(self.record.outline.span));
-        }
+        self.judge.is_haploid_in_males = !self.decoder.is_autosome;
         self.judge.judge_calls(samples, read_rule, judged_calls, self.genotypes);
     }
 
@@ -653,16 +643,18 @@ impl<'a> RecordCollector<'a> {
             }
             span.end = ends.get(column).copied().unwrap_or(span.end);
             let has_low_quality = ploidy > 0 && self.genotypes.bitmaps.contains(CallClass::LowQuality, column);
+            let has_haploid_quality = has_low_quality
+                && self.genotypes.haploid_qualities.binary_search_by_key(&(column as u32), |entry| entry.0).is_ok();
+            let called = CalledSpan { column: column as u32, span, kind, ploidy, has_low_quality, has_haploid_quality };
             match self.batch.spans.get_mut(self.last_span_indexes[column]) {
                 Some(last)
-                    if (last.kind, last.ploidy, last.has_low_quality) == (kind, ploidy, has_low_quality)
-                        && span.start <= last.span.end + 1 =>
+                    if *last == (CalledSpan { span: last.span, ..called }) && span.start <= last.span.end + 1 =>
                 {
                     last.span.end = last.span.end.max(span.end);
                 }
                 _ => {
                     self.last_span_indexes[column] = self.batch.spans.len();
-                    self.batch.spans.push(CalledSpan { column: column as u32, span, kind, ploidy, has_low_quality });
+                    self.batch.spans.push(called);
                 }
             }
         }

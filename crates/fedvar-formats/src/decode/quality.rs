@@ -74,8 +74,7 @@ pub(super) enum JudgedCalls {
 
 #[derive(Default)]
 pub(super) struct CallJudge {
-    /// A male has one copy of the record's bases. Callers write his call as homozygous, and his sex is not known here.
-    /// Such a call therefore needs only the haploid depth.
+    /// A male can have one copy of the contig. Callers write his call as homozygous, and his sex is not known here.
     pub is_haploid_in_males: bool,
     /// In ascending order.
     pub columns_without_reads: Vec<u32>,
@@ -182,11 +181,19 @@ fn judge_number(number: Option<f64>, threshold: f64) -> CallQuality {
 #[inline(always)]
 fn judge_reference_call(column: u32, numbers: CallNumbers, is_haploid_in_males: bool, genotypes: &mut Genotypes) {
     let called_count = genotypes.get_called_count(column as usize);
-    let is_haploid =
-        (called_count == 1 || is_haploid_in_males) && genotypes.half_called_columns.binary_search(&column).is_err();
-    if called_count > 0 && numbers.judge_quality(is_haploid) == CallQuality::Low {
+    let is_complete = genotypes.half_called_columns.binary_search(&column).is_err();
+    if called_count > 0 && numbers.judge_quality(called_count == 1 && is_complete) == CallQuality::Low {
         genotypes.bitmaps.insert(CallClass::LowQuality, column as usize);
+        if is_haploid_in_males && is_complete {
+            judge_as_haploid(column, numbers, genotypes);
+        }
     }
+}
+
+/// Records the quality that a homozygous call of low quality has if the person is haploid, unless that is low too.
+fn judge_as_haploid(column: u32, numbers: CallNumbers, genotypes: &mut Genotypes) {
+    let quality = numbers.judge_quality(true);
+    genotypes.haploid_qualities.extend((quality != CallQuality::Low).then_some((column, quality)));
 }
 
 /// Returns the sum of AD or LAD. A single value can be the reads of only the ALT.
@@ -232,9 +239,10 @@ fn judge_carrier(
     let numbers = CallNumbers { depth: numbers.depth.or_else(|| sum_allele_depths(fields)), ..numbers };
     let Some(genotype) = genotype.or_else(|| fields.get_value(LocalGenotype)) else { return };
     let mut judge_alleles = |alleles: &[Option<u16>], is_phased: bool| {
-        let is_haploid =
-            alleles.len() == 1 || is_haploid_in_males && alleles.iter().all(|allele| *allele == alleles[0]);
-        let mut quality = numbers.judge_quality(is_haploid);
+        let mut quality = numbers.judge_quality(alleles.len() == 1);
+        if is_haploid_in_males && quality == CallQuality::Low && alleles.iter().all(|allele| *allele == alleles[0]) {
+            judge_as_haploid(column, numbers, genotypes);
+        }
         let called_alleles = || alleles.iter().flatten().copied();
         if called_alleles().min() != called_alleles().max() {
             for allele in called_alleles().filter(|&allele| allele > 0) {

@@ -81,6 +81,8 @@ pub(crate) struct Genotypes {
     /// The samples with a [`fedvar_evaluate::Genotype::is_half_call`].
     pub half_called_columns: Vec<u32>,
     pub phased_calls: Vec<PhasedCall>,
+    /// Each column with a [`fedvar_evaluate::LineFact::HaploidQuality`], in ascending order.
+    pub haploid_qualities: Vec<(u32, fedvar_evaluate::CallQuality)>,
     /// Each allele index with an uncalled column whose copy number shows it.
     pub evidence: Vec<(u16, u32)>,
     /// Each allele index with a column that has a [`fedvar_evaluate::LineFact::RecordCopies`], and its hash.
@@ -108,6 +110,7 @@ impl Genotypes {
         self.polyploid_calls.clear();
         self.half_called_columns.clear();
         self.phased_calls.clear();
+        self.haploid_qualities.clear();
         self.evidence.clear();
         self.sibling_hashes.clear();
     }

@@ -44,6 +44,7 @@ enum CallEdit {
     HalfCall,
     UncountedEvidence,
     SiblingHash(u64),
+    HaploidQuality(CallQuality),
     Phase { haplotype_index: u8, phase_set: Option<u32> },
 }
 
@@ -113,7 +114,12 @@ fn select_allele<T>(entries: &[T], allele: u16, get_allele: impl Fn(&T) -> u16) 
 impl Genotypes {
     #[inline]
     fn has_irregular_calls(&self) -> bool {
-        let lists = [self.carriers.len(), self.polyploid_calls.len(), self.half_called_columns.len()];
+        let lists = [
+            self.carriers.len(),
+            self.polyploid_calls.len(),
+            self.half_called_columns.len(),
+            self.haploid_qualities.len(),
+        ];
         lists.iter().sum::<usize>() + self.evidence.len() + self.sibling_hashes.len() + self.phased_calls.len() > 0
     }
 
@@ -190,6 +196,8 @@ impl Genotypes {
         edits.extend(evidence.iter().map(|&(_, column)| (column, CallEdit::UncountedEvidence)));
         let hashes = select_allele(&self.sibling_hashes, allele.index, |entry| entry.0);
         edits.extend(hashes.iter().map(|&(_, column, hash)| (column, CallEdit::SiblingHash(hash))));
+        let haploid_qualities = self.haploid_qualities.iter().take_while(|_| allele.is_annotated);
+        edits.extend(haploid_qualities.map(|&(column, quality)| (column, CallEdit::HaploidQuality(quality))));
         for &PhasedCall { column, alleles, phase_set } in self.phased_calls.iter().take_while(|_| allele.is_annotated) {
             let haplotype_index = (0..2).find(|&index| alleles[usize::from(index)] == allele.index);
             edits.extend(
@@ -231,6 +239,7 @@ impl Genotypes {
                         (genotype.haplotype_index, fact) = (Some(haplotype_index), phase_set.map(LineFact::PhaseSet));
                     }
                     CallEdit::Phase { .. } => {}
+                    CallEdit::HaploidQuality(quality) => fact = Some(LineFact::HaploidQuality(quality)),
                 }
             }
             self.bitmaps.insert(CallClass::Irregular, column as usize);

@@ -9,13 +9,14 @@ use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, CallSpans, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns,
-    Line, Operation, RegionAnswer, Row, RowKey, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals, visit_all_rows,
+    HaploidPeople, Line, Operation, RegionAnswer, RepeatRow, Row, RowKey, SitesOnlyEvidence, StrataMapping, TaskAnswer,
+    Totals, visit_all_rows,
 };
 use fedvar_genome::interval::{Interval, merge_intervals};
 
 use super::head::describe_invalid_summary;
 use super::plan::{InnerTotals, SourcePlan};
-use super::{Dosages, PagePlan, PageRead, PageSource, Precision};
+use super::{Dosages, Page, PagePlan, PageRead, PageSource, Precision};
 use crate::Result;
 
 pub enum PlanOutcome {
@@ -37,8 +38,8 @@ impl PagePlan {
         pages: &[Bytes],
     ) -> Result<PlanOutcome> {
         assert_eq!(pages.len(), self.reads.len(), "each read has one page");
-        let precision = self.precision;
-        match (LoadedPlan { plan: self, sources, evaluator, pages }).evaluate(operation) {
+        let (precision, haploid_people) = (self.precision, evaluator.find_haploid_people());
+        match (LoadedPlan { plan: self, sources, evaluator, pages, haploid_people }).evaluate(operation) {
             Ok(Some(answer)) => Ok(PlanOutcome::Answer(answer)),
             // Nobody is a carrier, so the rows need no sets.
             Ok(None) if self.region_counts.is_some() => {
@@ -58,6 +59,7 @@ struct LoadedPlan<'a> {
     sources: &'a [PageSource<'a>],
     evaluator: &'a Evaluator<'a>,
     pages: &'a [Bytes],
+    haploid_people: Option<HaploidPeople>,
 }
 
 impl<'a> LoadedPlan<'a> {
@@ -125,8 +127,20 @@ impl<'a> LoadedPlan<'a> {
     fn open_blocks(&self, source_index: usize, operation: &Operation) -> Result<Vec<Block>, EvaluateError> {
         let (plan, strata) = (&self.plan.source_plans[source_index], &self.sources[source_index].contig.strata);
         let detail = if plan.detail == Detail::Counts { Detail::Counts } else { Detail::Calls };
-        let blocks = (plan.pages.iter())
-            .map(|page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone()));
+        let open_page =
+            |page: &Page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone());
+        let blocks = plan.pages.iter().map(open_page);
+        if !plan.haploid_pages.is_empty()
+            && let Some(mut haploid) = self.haploid_people.clone()
+        {
+            if let Some(file) = self.sources[source_index].file {
+                let is_haploid = |&column: &u32| haploid.people.contains(file.numbering.get_person(column).0);
+                haploid.people = (0..file.column_count).filter(is_haploid).collect();
+            }
+            let intervals = merge_intervals(plan.selections.iter().map(|selection| selection.interval).collect());
+            let haploid_blocks = Vec::from_iter(plan.haploid_pages.iter().map(open_page));
+            return haploid.join_blocks([&Vec::from_iter(blocks), &haploid_blocks], strata, &intervals);
+        }
         if !strata.has_version_4_blocks {
             return Ok(blocks.collect());
         }
@@ -166,7 +180,13 @@ impl<'a> LoadedPlan<'a> {
         let (counted_files, mut spans) = (select_counted_files(&files), CallSpans::default());
         // Totals answer only a region with a hit, which needs no tracks.
         for (file, blocks) in files.iter().filter(|_| counted_files.is_none() && !self.plan.has_totals()) {
-            spans.add_blocks(blocks, interval, file.column_count, |column| Some(file.numbering.get_person(column)))?;
+            let bases = interval.extend_right(self.plan.repeat_overhang);
+            spans.add_blocks(blocks, bases, file.column_count, |column| Some(file.numbering.get_person(column)))?;
+        }
+        // The builder derives the callability of every row from the spans, and so the repeat rows too.
+        if counted_files.is_none() {
+            lines.retain(|line| RepeatRow::from_key(&line.row.key).is_none());
+            spans.find_long_repeats(self.evaluator.sequence.filter(|_| !self.evaluator.strata.has_version_4_blocks));
         }
         let options = BlockOptions::undivided(self.plan.precision.detail);
         let mut builder = BlockBuilder::new(self.evaluator.strata, interval, &spans, &[options]);

@@ -14,11 +14,12 @@ use fedvar_protocol::evidence_version::EvidenceVersion;
 use serde::{Deserialize, Serialize};
 
 use super::head::describe_invalid_summary;
-use super::{ContigIndex, PageLocation, PagedContig, PagedSummary};
+use super::{ContigIndex, PageLocation, PagedContig, PagedSummary, Section};
 use crate::Result;
 
 /// The names in [`StoredHead::required_features`] that this release implements.
-const SUPPORTED_FEATURES: [&str; 0] = [];
+const SUPPORTED_FEATURES: [&str; 2] = [REPEAT_ROWS_FEATURE, "haploid-quality"];
+const REPEAT_ROWS_FEATURE: &str = "repeat-rows";
 
 #[derive(Serialize, Deserialize)]
 struct StoredHead {
@@ -86,8 +87,11 @@ impl StoredContig {
 }
 
 pub(super) fn encode_head(summary: &PagedSummary) -> Vec<u8> {
+    let has_haploid_calls = |contig: &PagedContig| contig.index.count_pages(Section::HaploidHighQualityCalls) > 0;
+    let are_used = [summary.has_repeat_rows, summary.contigs.values().any(has_haploid_calls)];
+    let features = SUPPORTED_FEATURES.into_iter().zip(are_used).filter(|&(_, is_used)| is_used);
     codec::encode_named(&StoredHead {
-        required_features: SUPPORTED_FEATURES.map(String::from).into(),
+        required_features: features.map(|(name, _)| name.into()).collect(),
         evidence_version: EvidenceVersion::CURRENT,
         number_count: summary.number_count,
         contigs: summary.contigs.iter().map(|(key, contig)| (key.clone(), StoredContig::new(contig))).collect(),
@@ -107,6 +111,7 @@ pub(super) fn decode_head(content: &[u8]) -> Result<PagedSummary> {
     let contigs = head.contigs.into_iter().map(|(key, contig)| Ok((key, contig.into_contig()?)));
     Ok(PagedSummary {
         evidence_version: head.evidence_version,
+        has_repeat_rows: head.required_features.contains(REPEAT_ROWS_FEATURE),
         number_count: head.number_count,
         contigs: contigs.collect::<Result<_>>()?,
         other_strata: head.other_strata.into_strata()?,

@@ -86,6 +86,8 @@ pub struct PagedSummary {
     pub targets: TargetSets,
     /// In the summary of a dataset, the input of [`super::find_long_intervals`]. Its contig need not have a record.
     pub long_intervals: BTreeMap<ContigKey, PageLocation>,
+    /// Some block can have a [`fedvar_evaluate::RepeatRow`].
+    pub has_repeat_rows: bool,
     /// What registration needs. Queries never read it.
     pub description: PageLocation,
     /// What the next run of `fedvar summarize` needs.

@@ -36,6 +36,8 @@ pub enum Section {
     RegionCounts,
     /// The same for `pass_only`.
     PassingRegionCounts,
+    /// As `Calls`, for [`CallFilter::HaploidHighQuality`]. It has no pages if they would equal `HighQualityCalls`.
+    HaploidHighQualityCalls,
 }
 
 impl Section {
@@ -44,7 +46,7 @@ impl Section {
     }
 }
 
-pub(super) const SECTION_COUNT: usize = 9;
+pub(super) const SECTION_COUNT: usize = 10;
 /// By [`Section`].
 const SECTION_NAMES: [&str; SECTION_COUNT] = [
     "key_pages",
@@ -56,6 +58,7 @@ const SECTION_NAMES: [&str; SECTION_COUNT] = [
     "key_counts",
     "region_counts",
     "passing_region_counts",
+    "haploid_high_quality_calls",
 ];
 const TOTALS_NAME: &str = "totals";
 const REGION_TOTALS_NAME: &str = "region_totals";
@@ -273,6 +276,10 @@ impl ContigIndex {
     /// Returns the section that holds every call as `filter` leaves it.
     pub fn select_calls_section(&self, filter: CallFilter) -> Section {
         match filter {
+            CallFilter::HaploidHighQuality if self.count_pages(Section::HaploidHighQualityCalls) > 0 => {
+                Section::HaploidHighQualityCalls
+            }
+            CallFilter::HaploidHighQuality => self.select_calls_section(CallFilter::HighQuality),
             CallFilter::HighQuality if self.count_pages(Section::HighQualityCalls) > 0 => Section::HighQualityCalls,
             CallFilter::HighQuality | CallFilter::All => Section::Calls,
         }
@@ -339,7 +346,9 @@ impl ContigIndex {
         let sections = [Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
         let region_sections = [Section::RegionCounts, Section::PassingRegionCounts];
         let mut optional_sections =
-            [Section::Keys, Section::KeyCounts, Section::HighQualityCalls].into_iter().chain(region_sections);
+            [Section::Keys, Section::KeyCounts, Section::HighQualityCalls, Section::HaploidHighQualityCalls]
+                .into_iter()
+                .chain(region_sections);
         let mut region_totals = self.region_totals.iter().zip(region_sections);
         sections.into_iter().all(is_section_valid)
             && optional_sections.all(|section| self.count_pages(section) == 0 || is_section_valid(section))

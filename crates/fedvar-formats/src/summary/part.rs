@@ -48,12 +48,16 @@ pub struct EncodedPart {
     pub interval: Interval,
     /// Contains the certain interval of every variant that starts in the part.
     pub extent: Option<Interval>,
+    /// One of its blocks, for any filter of calls, can have a [`fedvar_evaluate::RepeatRow`].
+    pub has_repeat_rows: bool,
     pub keys: Vec<EncodedKeyPage>,
     /// They have totals.
     pub counts: Vec<Block>,
     pub calls: Vec<Block>,
     /// Empty if they equal `calls`.
     pub high_quality_calls: Vec<Block>,
+    /// Empty if they equal the pages for [`fedvar_evaluate::CallFilter::HighQuality`].
+    pub haploid_high_quality_calls: Vec<Block>,
     /// Ascending. The last is that of the whole part.
     pub checkpoints: Vec<DosageCheckpoint>,
     /// Ascending intervals in which everybody carries a variant, without and with `pass_only`.
@@ -80,18 +84,19 @@ impl EncodedPart {
         )
     }
 
-    /// Takes the arguments of [`Self::build`] again, with `spans` for [`fedvar_evaluate::CallFilter::HighQuality`].
-    pub fn add_high_quality_calls<E>(
+    /// Returns the Calls pages for another [`fedvar_evaluate::CallFilter`], from the arguments of [`Self::build`] with
+    /// the `spans` for it.
+    pub fn build_filtered_calls<E>(
         &mut self,
         strata: &Strata,
         spans: &CallSpans,
         add_rows: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), E>,
-    ) -> Result<(), E> {
+    ) -> Result<Vec<Block>, E> {
         let options = BlockOptions { detail: Detail::Calls, size: compute_calls_page_size(strata), has_totals: false };
         let mut builder = BlockBuilder::new(strata, self.interval, spans, &[options]);
         add_rows(&mut builder)?;
-        self.high_quality_calls = builder.finish().swap_remove(0);
-        Ok(())
+        self.has_repeat_rows |= spans.has_long_repeats(self.interval);
+        Ok(builder.finish().swap_remove(0))
     }
 
     /// Sets [`Self::region_counts`], which only the summary of a dataset can use.
@@ -120,10 +125,12 @@ impl EncodedPart {
         let mut part = Self {
             interval,
             extent: None,
+            has_repeat_rows: spans.has_long_repeats(interval),
             keys: Vec::new(),
             counts,
             calls,
             high_quality_calls: Vec::new(),
+            haploid_high_quality_calls: Vec::new(),
             checkpoints: Vec::new(),
             saturated_intervals,
             region_counts: None,

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, SampleSet, Selection, SliceTotals, Totals};
+use fedvar_evaluate::{
+    Detail, Evaluator, FileColumns, Operation, SampleSet, Selection, SliceTotals, Totals, measure_repeat_overhang,
+};
 use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 
 use super::region_counts::RegionCountsPlan;
@@ -65,6 +67,8 @@ pub(super) struct SourcePlan {
     pub detail: Detail,
     /// The distinct pages of `selections`.
     pub pages: Vec<Page>,
+    /// Those of [`Section::HaploidHighQualityCalls`], if the query has haploid people.
+    pub haploid_pages: Vec<Page>,
     pub totals: Vec<InnerTotals>,
     /// `totals` make everybody a carrier.
     pub has_all_carriers: bool,
@@ -74,6 +78,9 @@ pub struct PagePlan {
     /// Distinct, and ascending by source and by offset.
     pub reads: Vec<PageRead>,
     pub(super) precision: Precision,
+    /// The rows of files' summaries are merged with the callability of this many further bases. A lookup's interval
+    /// has its whole repeat, and a region's count needs none.
+    pub(super) repeat_overhang: u64,
     /// By source.
     pub(super) source_plans: Vec<SourcePlan>,
     /// If it is set, there are no `source_plans`.
@@ -93,7 +100,14 @@ impl PagePlan {
         let is_count = matches!(operation, Operation::Count(_));
         let shared_intervals =
             if is_count && precision.uses_totals { find_shared_intervals(sources) } else { Vec::new() };
+        let repeat_overhang = match operation {
+            Operation::Rows(selection) if sources.iter().any(|source| source.file.is_some()) => {
+                measure_repeat_overhang(evaluator.sequence, selection.interval.end)
+            }
+            _ => 0,
+        };
         let mut plan = Self {
+            repeat_overhang,
             reads: Vec::new(),
             precision,
             slice_totals: Vec::new(),
@@ -101,7 +115,7 @@ impl PagePlan {
             region_counts: None,
         };
         for (source_index, &source) in sources.iter().enumerate() {
-            let planner = SourcePlanner { source_index, source, evaluator, is_count };
+            let planner = SourcePlanner { source_index, source, evaluator, is_count, repeat_overhang };
             if let (&Operation::Count(selection), true) = (operation, precision.counts_people)
                 && let Some(counts) = planner.plan_region_counts(selection)
             {
@@ -118,6 +132,7 @@ impl PagePlan {
                     precision.detail
                 },
                 pages: Vec::new(),
+                haploid_pages: Vec::new(),
                 totals: Vec::new(),
                 has_all_carriers: false,
             };
@@ -164,6 +179,8 @@ struct SourcePlanner<'a> {
     source: PageSource<'a>,
     evaluator: &'a Evaluator<'a>,
     is_count: bool,
+    /// See [`PagePlan::repeat_overhang`].
+    repeat_overhang: u64,
 }
 
 impl SourcePlanner<'_> {
@@ -283,11 +300,19 @@ impl SourcePlanner<'_> {
         if section == Section::HighQualityCalls {
             plan.detail = Detail::Calls;
         }
-        for selection in &plan.selections {
-            plan.pages.extend(self.source.contig.index.list_pages(section, selection.interval));
+        let mut list_pages = |section| {
+            let list_pages = |selection: &Selection| {
+                self.source.contig.index.list_pages(section, selection.interval.extend_right(self.repeat_overhang))
+            };
+            let mut pages = Vec::from_iter(plan.selections.iter().flat_map(list_pages));
+            pages.dedup();
+            reads.extend(pages.iter().map(|page| PageRead::from_page(self.source_index, section, page)));
+            pages
+        };
+        plan.pages = list_pages(section);
+        if self.evaluator.has_haploid_people() {
+            plan.haploid_pages = list_pages(Section::HaploidHighQualityCalls);
         }
-        plan.pages.dedup();
-        reads.extend(plan.pages.iter().map(|page| PageRead::from_page(self.source_index, section, page)));
         for totals in &plan.totals {
             match totals {
                 InnerTotals::Known(_) => {}

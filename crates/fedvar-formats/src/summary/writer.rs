@@ -18,6 +18,8 @@ use super::{
 
 /// Pages that are read together are written in runs of this size.
 const RUN_SIZE: usize = 4 << 20;
+/// In a part without pages of its own, each of these but the first has those of the previous one.
+const CALLS_SECTIONS: &[Section] = &[Section::Calls, Section::HighQualityCalls, Section::HaploidHighQualityCalls];
 
 /// The parts of a summary that are not derived from its blocks. See [`PagedSummary`].
 #[derive(Default)]
@@ -64,7 +66,8 @@ struct ContigWriter {
     /// Dosages lie between the Calls pages, so that each edge of a count is one read.
     calls: Run,
     passing_dosages: Run,
-    has_high_quality_pages: bool,
+    /// For each of [`CALLS_SECTIONS`] but the first, whether it has a page of its own.
+    has_filtered_pages: [bool; 2],
     region_counts_encoder: RegionCountsEncoder,
     /// `None` as long as `pass_only` has changed no part, so that both sections have the same pages.
     passing_region_counts_encoder: Option<RegionCountsEncoder>,
@@ -88,22 +91,26 @@ impl ContigWriter {
             self.contig.index.push_totals(&totals);
             self.counts.push_page(&[Section::Counts], block.interval.start, block.content);
         }
-        let shares_pages = part.high_quality_calls.is_empty();
-        let sections: &[_] =
-            if shares_pages { &[Section::Calls, Section::HighQualityCalls] } else { &[Section::Calls] };
+        let filtered_calls = [part.high_quality_calls, part.haploid_high_quality_calls];
+        let list_sections = |index: usize| {
+            let shared_count = filtered_calls[index..].iter().take_while(|blocks| blocks.is_empty()).count();
+            &CALLS_SECTIONS[index..=index + shared_count]
+        };
         let (earlier_dosages, mut first_index) = (self.dosages.clone(), 0);
         for checkpoint in part.checkpoints {
             let blocks = &part.calls[std::mem::replace(&mut first_index, checkpoint.page_index)..first_index];
             self.add_dosages(blocks[0].interval.start);
             for block in blocks {
-                self.calls.push_page(sections, block.interval.start, block.content.clone());
+                self.calls.push_page(list_sections(0), block.interval.start, block.content.clone());
             }
             self.dosages = checkpoint.dosages;
             self.dosages.iter_mut().zip(&earlier_dosages).for_each(|(dosages, earlier)| dosages.add(earlier));
         }
-        self.has_high_quality_pages |= !shares_pages;
-        for block in part.high_quality_calls {
-            self.calls.push_page(&[Section::HighQualityCalls], block.interval.start, block.content);
+        for (index, blocks) in filtered_calls.iter().enumerate() {
+            self.has_filtered_pages[index] |= !blocks.is_empty();
+            for block in blocks {
+                self.calls.push_page(list_sections(index + 1), block.interval.start, block.content.clone());
+            }
         }
     }
 
@@ -215,7 +222,7 @@ impl<W: Write> SummaryWriter<W> {
             counts: Run::default(),
             calls: Run::default(),
             passing_dosages: Run::default(),
-            has_high_quality_pages: false,
+            has_filtered_pages: [false; 2],
         });
         Ok(())
     }
@@ -224,6 +231,7 @@ impl<W: Write> SummaryWriter<W> {
     pub fn write_part(&mut self, part: EncodedPart, occupied_intervals: &[Interval]) -> io::Result<()> {
         let contig = self.contig.as_mut().expect("a contig was started");
         contig.occupied_intervals.extend(occupied_intervals);
+        self.summary.has_repeat_rows |= part.has_repeat_rows;
         contig.add_part(part);
         contig.write_runs(&mut self.output, RUN_SIZE)
     }
@@ -243,6 +251,7 @@ impl<W: Write> SummaryWriter<W> {
         }
         let summary = PagedSummary {
             long_intervals: self.summary.long_intervals,
+            has_repeat_rows: self.summary.has_repeat_rows,
             number_count: metadata.number_count,
             contigs: self.summary.contigs,
             other_strata: Arc::new(metadata.other_strata),
@@ -261,8 +270,10 @@ impl<W: Write> SummaryWriter<W> {
         assert_eq!(writer.next_position, MAX_POSITION + 1, "the parts of contig {} end early", writer.key);
         writer.write_runs(&mut self.output, 0)?;
         writer.contig.index.set_occupied_intervals(writer.occupied_intervals);
-        if !writer.has_high_quality_pages {
-            writer.contig.index.clear_section(Section::HighQualityCalls);
+        for (&section, has_pages) in CALLS_SECTIONS[1..].iter().zip(writer.has_filtered_pages) {
+            if !has_pages {
+                writer.contig.index.clear_section(section);
+            }
         }
         let earlier_contig = self.summary.contigs.insert(writer.key, writer.contig);
         assert!(earlier_contig.is_none(), "a contig was written twice");

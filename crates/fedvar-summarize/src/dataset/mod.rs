@@ -149,8 +149,15 @@ impl<'a> Invocation<'a> {
         kept: Option<&'m KeptData<'m>>,
         excluded_people: &'m SampleSet,
     ) -> Result<(Merge<'m>, BTreeMap<ContigKey, u64>)> {
-        let mut merge =
-            Merge { pool: &self.pool, runs, kept, excluded_people, assignment: None, coverage: Default::default() };
+        let mut merge = Merge {
+            pool: &self.pool,
+            runs,
+            kept,
+            excluded_people,
+            assembly: Assembly(self.options.reference),
+            assignment: None,
+            coverage: Default::default(),
+        };
         // An update that reads no file needs no reference.
         let get_length = |key| match self.options.reference {
             Some(_) => Assembly(self.options.reference).get_length(key),

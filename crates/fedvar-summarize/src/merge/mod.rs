@@ -13,11 +13,14 @@ use anyhow::Result;
 use bytes::Bytes;
 use fedvar_coverage::file_gaps::{CoverageResolver, ResolvedCoverage};
 use fedvar_coverage::{CallSet, CallSetAssignment};
-use fedvar_evaluate::{FileColumns, FileProfile, Group, LongInterval, SampleSet, Strata, StrataBuilder};
+use fedvar_evaluate::{
+    FileColumns, FileProfile, Group, LongInterval, SampleSet, Strata, StrataBuilder, measure_repeat_overhang,
+};
 use fedvar_formats::summary::{ContigFile, PagedContig, Section, SummaryMetadata, SummaryWriter, encode_files_page};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_genome::normalize::ContigSequence;
 use itertools::Itertools;
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -25,6 +28,7 @@ use tempfile::NamedTempFile;
 
 use self::part::{Part, RunChunk};
 pub use self::survey::RowClusters;
+use crate::assembly::Assembly;
 use crate::parallel::map_in_order;
 use crate::run::{CHUNK_SIZE, Run};
 use crate::state::{FileState, Fingerprint};
@@ -68,6 +72,8 @@ pub struct Merge<'a> {
     pub runs: &'a [Run],
     pub kept: Option<&'a KeptData<'a>>,
     pub excluded_people: &'a SampleSet,
+    /// It lacks the files' reference only if there are no `runs`.
+    pub assembly: Assembly<'a>,
     /// By index into [`Self::iter_files`], as `coverage` is. `None` in the summary of one file.
     pub assignment: Option<CallSetAssignment>,
     pub coverage: ResolvedCoverage,
@@ -76,6 +82,7 @@ pub struct Merge<'a> {
 /// What the parts of one contig share.
 struct ContigMerge<'a> {
     key: &'a ContigKey,
+    sequence: Option<&'a dyn ContigSequence>,
     strata: Arc<Strata>,
     /// By run and file number, each after a number that is unique among all runs. `None` for a file whose entries on the
     /// contig do not count.
@@ -256,9 +263,22 @@ impl<'a> Merge<'a> {
         });
         let files_page = encode_files_page(key, &self.coverage, self.iter_contig_files(key));
         let is_dataset = self.assignment.is_some();
-        let contig =
-            Arc::new(ContigMerge { key, strata, files, files_page, previous, newly_excluded, stale_data, is_dataset });
-        let create_part = |interval| Part { contig: contig.clone(), interval, chunks: Vec::new() };
+        let sequence = self.assembly.get_sequence(key);
+        let contig = Arc::new(ContigMerge {
+            key,
+            sequence,
+            strata,
+            files,
+            files_page,
+            previous,
+            newly_excluded,
+            stale_data,
+            is_dataset,
+        });
+        let create_part = |interval: Interval| {
+            let repeat_overhang = measure_repeat_overhang(sequence, interval.end);
+            Part { contig: contig.clone(), interval, repeat_overhang, chunks: Vec::new() }
+        };
         let mut parts = intervals.into_iter().map(create_part).collect_vec();
         for entry in chunks {
             let first_index = parts.partition_point(|part| part.get_track_interval().end < entry.chunk.extent.start);

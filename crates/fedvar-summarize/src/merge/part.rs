@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, CallFilter, CallSpans, CalledSpan, Detail, FileColumns, Line, LongInterval, PersonNumber, Row,
-    RowKey, SampleSet, Selection, SitesOnlyEvidence, sort_by_integer, visit_all_rows,
+    Block, BlockBuilder, CallFilter, CallSpans, CalledSpan, Detail, FileColumns, Line, LongInterval, PersonNumber,
+    RepeatRow, Row, RowKey, SampleSet, Selection, SitesOnlyEvidence, sort_by_integer, visit_all_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
 use fedvar_genome::contig::ContigKey;
@@ -32,6 +32,8 @@ pub struct RunChunk {
 pub struct Part<'a> {
     pub(super) contig: std::sync::Arc<ContigMerge<'a>>,
     pub interval: Interval,
+    /// See [`fedvar_evaluate::measure_repeat_overhang`].
+    pub repeat_overhang: u64,
     /// Those that overlap `interval`, in the order of their runs.
     pub chunks: Vec<RunChunk>,
 }
@@ -78,16 +80,23 @@ impl Part<'_> {
     pub fn encode(&self, runs: &[Run]) -> Result<PartOutput> {
         let (contents, strata, decoder) = (self.read_chunks(runs)?, &self.contig.strata, RefCell::default());
         let entries = self.decode_chunks(&contents, &decoder).context(MALFORMED_RUN)?;
-        let (mut part, has_low_quality_calls) = self.merge_sources(&entries, CallFilter::All, |spans, add_rows| {
-            Ok((EncodedPart::build(strata, self.interval, spans, add_rows)?, spans.has_low_quality_calls()))
-        })?;
-        let previous_index = self.contig.previous.map(|(_, previous)| &previous.index);
-        if has_low_quality_calls || previous_index.is_some_and(|index| index.count_pages(Section::HighQualityCalls) > 0)
-        {
-            self.merge_sources(&entries, CallFilter::HighQuality, |spans, add_rows| {
-                part.add_high_quality_calls(strata, spans, add_rows)
+        let (mut part, has_low_quality_calls, has_haploid_calls) =
+            self.merge_sources(&entries, CallFilter::All, |spans, add_rows| {
+                let part = EncodedPart::build(strata, self.interval, spans, add_rows)?;
+                Ok((part, spans.has_low_quality_calls(), spans.has_haploid_calls()))
             })?;
-        }
+        let mut build_calls = |filter, section, has_new_calls: bool| {
+            let has_previous_calls =
+                self.contig.previous.is_some_and(|(_, previous)| previous.index.count_pages(section) > 0);
+            if !has_new_calls && !has_previous_calls {
+                return Ok(Vec::new());
+            }
+            self.merge_sources(&entries, filter, |spans, add_rows| part.build_filtered_calls(strata, spans, add_rows))
+        };
+        (part.high_quality_calls, part.haploid_high_quality_calls) = (
+            build_calls(CallFilter::HighQuality, Section::HighQualityCalls, has_low_quality_calls)?,
+            build_calls(CallFilter::HaploidHighQuality, Section::HaploidHighQualityCalls, has_haploid_calls)?,
+        );
         if self.contig.is_dataset {
             part.add_region_counts(strata);
         }
@@ -135,12 +144,26 @@ impl Part<'_> {
         call_filter: CallFilter,
         build: impl FnOnce(&CallSpans, &mut dyn FnMut(&mut BlockBuilder<'_>) -> Result<()>) -> Result<T>,
     ) -> Result<T> {
-        let (blocks, decoder) = (self.read_previous_blocks(call_filter)?, entries.decoder);
-        let (previous_rows, mut spans) =
-            (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks, call_filter)?);
+        let (blocks, decoder) = (self.read_previous_blocks(call_filter, self.interval)?, entries.decoder);
+        let mut previous_rows = self.list_previous_rows(&blocks)?;
+        let repeat_rows = previous_rows.extract_if(.., |row| RepeatRow::from_key(&row.key).is_some());
+        let repeat_indels = Vec::from_iter(repeat_rows.filter_map(|row| Some(RepeatRow::from_key(&row.key)?.indels)));
+        let bases = repeat_indels.iter().fold(self.interval.extend_right(self.repeat_overhang), |bases, indels| {
+            Interval::new(bases.start, bases.end.max(indels.span.end))
+        });
+        let mut spans = match blocks.last() {
+            Some(block) if block.interval.end < bases.end => {
+                self.list_previous_spans(&self.read_previous_blocks(call_filter, bases)?, bases, call_filter)?
+            }
+            _ => self.list_previous_spans(&blocks, bases, call_filter)?,
+        };
         entries.spans.iter().for_each(|(file, called)| spans.add_column(*file, called));
         let lines = entries.rows.iter().flat_map(|row| self.iter_lines(row, decoder));
         spans.add_selected_lines(entries.lines_with_spans.iter().copied(), lines).context(MALFORMED_RUN)?;
+        match self.contig.sequence {
+            None => spans.set_long_repeats(repeat_indels),
+            sequence => spans.find_long_repeats(sequence),
+        }
         let previous_rows =
             previous_rows.iter().filter(|row| row.key.span.start <= self.interval.end && !row.key.has_no_variant());
         let mut rows = Cow::Borrowed(&entries.sorted_rows[..]);
@@ -218,14 +241,14 @@ impl Part<'_> {
         })
     }
 
-    /// Returns the bases whose callability its blocks hold.
+    /// Returns the bases on whose callability its blocks depend.
     pub fn get_track_interval(&self) -> Interval {
-        self.interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT)
+        self.interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT + self.repeat_overhang)
     }
 
-    fn read_previous_blocks(&self, call_filter: CallFilter) -> Result<Vec<Block>> {
+    fn read_previous_blocks(&self, call_filter: CallFilter, interval: Interval) -> Result<Vec<Block>> {
         let Some((kept, previous)) = self.contig.previous else { return Ok(Vec::new()) };
-        (previous.index.list_pages(previous.index.select_calls_section(call_filter), self.interval))
+        (previous.index.list_pages(previous.index.select_calls_section(call_filter), interval))
             .map(|page| Ok(Block::new(page.interval, Detail::Calls, kept.version.read_page(&page.location)?)))
             .collect()
     }
@@ -252,11 +275,11 @@ impl Part<'_> {
     }
 
     /// Returns the spans of the kept people.
-    fn list_previous_spans(&self, blocks: &[Block], call_filter: CallFilter) -> Result<CallSpans> {
+    fn list_previous_spans(&self, blocks: &[Block], bases: Interval, call_filter: CallFilter) -> Result<CallSpans> {
         let mut spans = CallSpans::new(call_filter);
         if let Some(((_, previous), people)) = self.contig.previous.zip(self.get_kept_people()) {
             let select_person = |number| people.contains(number).then_some(PersonNumber(number));
-            spans.add_blocks(blocks, self.interval, previous.strata.number_count(), select_person)?;
+            spans.add_blocks(blocks, bases, previous.strata.number_count(), select_person)?;
         }
         Ok(spans)
     }

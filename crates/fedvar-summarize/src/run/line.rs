@@ -138,8 +138,9 @@ pub fn encode_span(file_number: u32, called: &CalledSpan, position: &mut u64, ou
     write_varint(called.span.start - std::mem::replace(position, called.span.start), output);
     write_varint(called.span.end - called.span.start, output);
     write_varint(file_number.into(), output);
-    let flags = u64::from(called.has_low_quality) << 2 | called.kind as u64;
-    write_varint(u64::from(called.column) << 11 | u64::from(called.ploidy) << 3 | flags, output);
+    let flags =
+        u64::from(called.has_haploid_quality) << 3 | u64::from(called.has_low_quality) << 2 | called.kind as u64;
+    write_varint(u64::from(called.column) << 12 | u64::from(called.ploidy) << 4 | flags, output);
 }
 
 /// Returns the file number and the span that [`encode_span`] wrote.
@@ -152,11 +153,12 @@ pub fn decode_span(input: &mut &[u8], position: &mut u64) -> Option<(u32, Called
     Some((
         file_number,
         CalledSpan {
-            column: (code >> 11) as u32,
+            column: (code >> 12) as u32,
             span,
             kind,
-            ploidy: (code >> 3) as u8,
+            ploidy: (code >> 4) as u8,
             has_low_quality: code & 4 != 0,
+            has_haploid_quality: code & 8 != 0,
         },
     ))
 }

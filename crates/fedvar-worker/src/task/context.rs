@@ -119,6 +119,11 @@ impl TaskContext {
         }
     }
 
+    /// See [`fedvar_evaluate::measure_repeat_overhang`].
+    pub fn measure_repeat_overhang(&self, position: u64) -> u64 {
+        fedvar_evaluate::measure_repeat_overhang(self.create_evaluator().sequence, position)
+    }
+
     pub fn compute_lookup_interval(&self, lookup: &Lookup) -> Interval {
         lookup.interval.extend_left(1).extend_right(self.right_margin).enclose(lookup.search_interval)
     }

@@ -184,6 +184,7 @@ fn encode_parts(
                         kind,
                         ploidy: DIPLOID,
                         has_low_quality: false,
+                        has_haploid_quality: false,
                     },
                 )
             };

@@ -1,6 +1,5 @@
 //! The counts of one variant in one dataset.
 
-use fedvar_evaluate::MAX_COUNTED_BASE_COUNT;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fixedbitset::FixedBitSet;
@@ -84,7 +83,6 @@ impl Oracle<'_> {
         dataset: &Dataset,
         listing: Listing,
     ) {
-        let bases = &bases[..bases.len().min(MAX_COUNTED_BASE_COUNT as usize)];
         let people = &self.get_people(contig_index)[dataset.index];
         let is_covered = self.covers_variant(contig_index, dataset, variant);
         let is_joint = dataset.file_layout != FileLayout::FilePerPerson;

@@ -69,6 +69,7 @@ pub(super) fn holds_lookups(interval: Interval, key: CellKey, operation: &Operat
 
 /// Confirms the data files from which the cell of `key`, which spans `interval`, derives.
 pub(super) async fn confirm_sources(context: &TaskContext, interval: Interval, key: CellKey) -> Result<(), TaskError> {
-    let parts = context.get_contig().find_parts(interval.extend_right(key.right_margin));
+    let margin = key.right_margin + context.measure_repeat_overhang(interval.end);
+    let parts = context.get_contig().find_parts(interval.extend_right(margin));
     context.confirm_versions(parts.into_iter().map(|part| ObjectKind::Data.identify(part.file_number))).await
 }

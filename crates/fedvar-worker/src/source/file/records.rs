@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fedvar_evaluate::MAX_COUNTED_BASE_COUNT;
-use fedvar_evaluate::{BlockOptions, Detail, Strata};
+use fedvar_evaluate::{BlockOptions, CallFilter, Detail, HaploidPeople, Strata};
 use fedvar_formats::{FileRecords, Records, SortedLines, coalesce_ranges};
 use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
@@ -36,22 +36,36 @@ impl DatasetRecords {
         let files =
             self.0.iter().map(|(number, records)| FileRecords { records, file: people.get_file_columns(*number) });
         let max_left_shift = self.0.iter().map(|(_, records)| records.statistics.max_left_shift).max().unwrap_or(0);
-        DatasetLines { lines: SortedLines::new(files, context.options.calls), strata: &people.strata, max_left_shift }
+        let evaluator = context.create_evaluator();
+        let sort_lines = |filter| SortedLines::new(files.clone(), filter).with_long_repeats(evaluator.sequence);
+        let lines = sort_lines(context.options.calls);
+        let haploid_people = evaluator.find_haploid_people().filter(|_| lines.get_spans().has_haploid_calls());
+        let haploid = haploid_people.map(|people| (people, sort_lines(CallFilter::HaploidHighQuality)));
+        DatasetLines { lines, haploid, strata: &people.strata, max_left_shift }
     }
 }
 
 pub(super) struct DatasetLines<'a> {
     lines: SortedLines<'a>,
+    /// The people whose calls pass the filter with a lower depth, and the lines for them.
+    haploid: Option<(HaploidPeople, SortedLines<'a>)>,
     strata: &'a Strata,
     max_left_shift: u64,
 }
 
 impl DatasetLines<'_> {
+    /// With haploid people, the blocks have [`Detail::Calls`] and no totals, whatever `options` are.
     pub fn build_blocks(&self, interval: Interval, options: BlockOptions) -> CellBlocks {
-        CellBlocks {
-            blocks: self.lines.build_blocks(self.strata, interval, options),
-            max_left_shift: self.max_left_shift,
-        }
+        let blocks = match &self.haploid {
+            None => self.lines.build_blocks(self.strata, interval, options),
+            Some((people, haploid_lines)) => {
+                let options = BlockOptions { detail: Detail::Calls, has_totals: false, ..options };
+                let [blocks, haploid_blocks] =
+                    [&self.lines, haploid_lines].map(|lines| lines.build_blocks(self.strata, interval, options));
+                people.join_blocks([&blocks, &haploid_blocks], self.strata, &[interval]).expect("they were just built")
+            }
+        };
+        CellBlocks { blocks, max_left_shift: self.max_left_shift }
     }
 
     /// Answers `operation` from one block of `interval`, with no more detail than it needs.
@@ -120,7 +134,11 @@ pub(super) async fn read_records(
     read_interval: Interval,
 ) -> Result<DatasetRecords, TaskError> {
     let is_window_start = context.get_contig().windows.is_cell_start(read_interval.start);
-    let read_interval = read_interval.extend_left((!is_window_start).into());
+    let overhangs = Vec::from_iter(intervals.iter().map(|interval| context.measure_repeat_overhang(interval.end)));
+    let read_interval =
+        read_interval.extend_left((!is_window_start).into()).extend_right(overhangs.iter().copied().max().unwrap_or(0));
+    let intervals =
+        &Vec::from_iter(intervals.iter().zip(overhangs).map(|(interval, overhang)| interval.extend_right(overhang)));
     let mut records = match *context.get_contig().find_parts(read_interval) {
         [part] => read_part(context, part, intervals, read_interval).await?,
         ref parts => {
@@ -170,7 +188,7 @@ pub(crate) async fn read_part(
         moved_region: contig.moved_region,
         keeps_spans: file.content.has_blocks(),
         measures_spans: false,
-        judges_reference_calls: context.options.calls == fedvar_evaluate::CallFilter::HighQuality,
+        judges_reference_calls: context.options.calls == CallFilter::HighQuality,
     });
     context.record_site_read();
     let registration = Some((&context.access, id));

@@ -135,7 +135,8 @@ fn build_slices(context: &TaskContext, cell: CellKey, interval: Interval, lines:
         blocks.extend(slice.blocks);
     }
     let slices = CellBlocks { blocks, max_left_shift };
-    let is_cacheable = interval == contig.shards.get_interval(cell.cell) && context.may_cache();
+    let has_counts = slices.blocks.iter().all(|block| block.detail == Detail::Counts);
+    let is_cacheable = has_counts && interval == contig.shards.get_interval(cell.cell) && context.may_cache();
     if is_cacheable && worker.tuning.caches_shard_rows {
         let rows = Arc::new(ShardRows::compress(&slices));
         let size = rows.memory_size();

@@ -100,7 +100,10 @@ async fn answer_from_file_summaries(
         Operation::Lookup(lookups) => {
             lookups.iter().flat_map(|lookup| contig.find_parts(context.compute_lookup_interval(lookup))).collect()
         }
-        _ => contig.find_parts(context.compute_read_interval(operation)),
+        Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => {
+            let overhang = context.measure_repeat_overhang(selection.interval.end);
+            contig.find_parts(context.compute_read_interval(operation).extend_right(overhang))
+        }
     };
     if !parts.iter().all(|&part| dataset.is_summarized(part)) {
         return Ok(None);
