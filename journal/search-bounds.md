@@ -50,6 +50,6 @@ No call of that federation changes a verdict under `calls`, so it does not show 
 In the repeat of calls-109, a first calibration took 0.43 s of CPU for each miss, against 6 to 12 s in 0.4. A base of a haplotype was then given 2.5 times the weight.
 
 The contig of `feature_pairs` is one repeat, and on seed 1004 two answers were inconclusive where the model had "absent". A trace showed the budget as the cause: the search for
-`1:77:ATTT:A` in one dataset ended at 100,052,747 cells, without a long run. The service kept its rule, and the model lacked it. A document that differs is now compared with a second
-model, in which the service's own search counts the work for the model's clusters. Running that for every question would repeat the slowest searches for each dataset and site.
+`1:77:ATTT:A` in one dataset ended at 100,052,747 cells, without a long run. The service kept its rule, and the model lacked it. The model now runs the service's own search on its clusters, to count the work.
+At first it did so only for a document that differed, which accepted both answers. It now does so for every question, and remembers the results.
 Seed 1004 passes, and is no default seed, because it takes over a minute.

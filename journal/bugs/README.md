@@ -75,9 +75,9 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [calls-109-search-in-a-long-repeat](calls-109-search-in-a-long-repeat.md): A miss in a long tandem repeat took seconds
 - [calls-110-low-quality-as-reference](calls-110-low-quality-as-reference.md): With the assay `merged`, a low-quality carrier counted as reference
 - [calls-111-half-call](calls-111-half-call.md): `min_dosage` 2 was "absent" beside `./1`
-- [calls-112-male-depth-on-x](calls-112-male-depth-on-x.md): `calls: high_quality` applied the diploid depth to a male on X
+- [calls-112-male-depth-on-x](calls-112-male-depth-on-x.md): `calls: high_quality` ignored the sex on X
 - [calls-113-bounds-of-the-comparison](calls-113-bounds-of-the-comparison.md): The comparison of haplotypes gave "absent" beyond its bounds
-- [calls-114-first-64-bases](calls-114-first-64-bases.md): Counts use only the first 64 affected bases (open)
+- [calls-114-first-64-bases](calls-114-first-64-bases.md): Counts used only the first 64 affected bases
 - [calls-115-silently-low-counts](calls-115-silently-low-counts.md): Two counts were too low without a sign
 - [calls-116-other-cost-model](calls-116-other-cost-model.md): An edit that only another cost model aligns was "absent"
 - [calls-117-indel-codes-and-the-boundary-of-y](calls-117-indel-codes-and-the-boundary-of-y.md): An indel with the codes I and D, and an allele across a boundary of Y
@@ -88,6 +88,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [calls-122-contig-of-unconsulted-datasets](calls-122-contig-of-unconsulted-datasets.md): A contig of only unconsulted datasets was not refused
 - [calls-123-witness-beyond-the-blocks](calls-123-witness-beyond-the-blocks.md): Two regressions that `feature_pairs` found before the release
 - [calls-124-miss-in-a-run](calls-124-miss-in-a-run.md): A miss inside one person's long run of SNVs is inconclusive
+- [calls-125-uncounted-alignments](calls-125-uncounted-alignments.md): A miss in a variable repeat still took seconds
 - [clients-101-page-drops-conditions](clients-101-page-drops-conditions.md): The page dropped "Two alleles or more" and showed "Present"
 - [clients-102-repeated-option](clients-102-repeated-option.md): A repeated file option kept only its last value
 - [clients-103-split-waiting-list](clients-103-split-waiting-list.md): The ID of an interrupted split list had only its first part

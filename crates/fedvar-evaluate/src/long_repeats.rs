@@ -30,12 +30,15 @@ pub struct RepeatIndels {
 }
 
 impl RepeatIndels {
-    /// Returns `None` unless `key` is a short indel whose certain interval exceeds the counted bases of tracks.
+    /// Returns `None` unless `key` is a short indel with more affected bases than tracks count.
     #[inline]
     pub(crate) fn from_key(key: &RowKey<'_>) -> Option<Self> {
         let span = Some(key.get_certain_interval()).filter(|span| span.base_count() > MAX_COUNTED_BASE_COUNT)?;
         [false, true].into_iter().map(|is_insertion| Self { span, is_insertion }).find(|indels| {
-            indels.get_types() == key.classify() && indels.get_affected_bases() == key.get_affected_bases()
+            let bases = indels.get_affected_bases();
+            indels.get_types() == key.classify()
+                && bases == key.get_affected_bases()
+                && bases.base_count() > MAX_COUNTED_BASE_COUNT
         })
     }
 

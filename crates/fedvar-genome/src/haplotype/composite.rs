@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::MAX_CLUSTER_GAP;
 use super::allele::{Allele, Edit, Window};
-use super::distance::{COST_MODELS, compute_distance};
+use super::distance::{COST_MODELS, compute_counted_distance};
 use crate::normalize::ContigSequence;
 
 /// The haplotype of a phased call with one copy.
@@ -90,6 +90,16 @@ impl<'a> Composite<'a> {
     /// Returns whether `query` is a part of its ungapped alignment to the reference, or of one that is nearly
     /// optimal in any cost model.
     pub fn contains_allele(&self, query: &Allele, sequence: Option<&dyn ContigSequence>) -> bool {
+        self.align_allele(query, sequence, &mut 0)
+    }
+
+    /// Does [`Self::contains_allele`], and adds the work of its alignments to `cell_count`.
+    pub(super) fn align_allele(
+        &self,
+        query: &Allele,
+        sequence: Option<&dyn ContigSequence>,
+        cell_count: &mut usize,
+    ) -> bool {
         let alleles = self.alleles.iter().copied().chain([query]);
         let Some(window) = Window::enclose_alleles(alleles.clone(), sequence) else { return false };
         let (haplotype, query_bases) = (window.apply_edits(&self.edits), window.apply_edits(&[&query.edit]));
@@ -102,11 +112,13 @@ impl<'a> Composite<'a> {
             return false;
         }
         COST_MODELS.into_iter().enumerate().any(|(index, model)| {
-            let compute_excess_cost = || {
+            let mut compute_distance =
+                |bases: &[u8], max_cost| compute_counted_distance(bases, &haplotype, model, max_cost, cell_count);
+            let mut compute_excess_cost = || {
                 let (max_cost, query_cost) = (self.sum_costs(index), query.costs[index]);
                 let max_remaining_cost = (max_cost + model.tolerance).checked_sub(query_cost)?;
-                let remaining_cost = compute_distance(&query_bases, &haplotype, model, max_remaining_cost)?;
-                let least_cost = compute_distance(&window.bases, &haplotype, model, max_cost).unwrap_or(max_cost);
+                let remaining_cost = compute_distance(&query_bases, max_remaining_cost)?;
+                let least_cost = compute_distance(&window.bases, max_cost).unwrap_or(max_cost);
                 Some((query_cost + remaining_cost).saturating_sub(least_cost))
             };
             compute_excess_cost().is_some_and(|cost| cost <= model.tolerance)

@@ -53,35 +53,61 @@ struct Offsets {
 }
 
 const UNREACHED: i32 = i32::MIN / 2;
+/// One diagonal of a wavefront, with the equal bases that it skips, takes as long as this many cells of a table.
+const WAVEFRONT_CELL_COUNT: usize = 3;
 
 /// Returns `None` if the cost exceeds `max_cost`. This is the wavefront algorithm (Marco-Sola et al., 2021), whose time
 /// grows with the square of the cost, and not of the lengths.
 pub(super) fn compute_distance(first: &[u8], second: &[u8], model: CostModel, max_cost: usize) -> Option<usize> {
+    compute_counted_distance(first, second, model, max_cost, &mut 0)
+}
+
+/// Does [`compute_distance`], and adds its work to `cell_count`.
+pub(super) fn compute_counted_distance(
+    first: &[u8],
+    second: &[u8],
+    model: CostModel,
+    max_cost: usize,
+    cell_count: &mut usize,
+) -> Option<usize> {
     let (_, first, second) = trim_sequences(first, second);
     let cost = match (first.len(), second.len()) {
         (1, 1) => model.mismatch,
         (0, length) | (length, 0) => model.compute_gap_cost(length),
         _ if model.compute_gap_cost(first.len().abs_diff(second.len())) > max_cost => return None,
-        _ => return search_wavefronts(first, second, model, max_cost),
+        _ => return search_wavefronts(first, second, model, max_cost, cell_count),
     };
     (cost <= max_cost).then_some(cost)
 }
 
-fn search_wavefronts(first: &[u8], second: &[u8], model: CostModel, max_cost: usize) -> Option<usize> {
+fn search_wavefronts(
+    first: &[u8],
+    second: &[u8],
+    model: CostModel,
+    max_cost: usize,
+    cell_count: &mut usize,
+) -> Option<usize> {
     let (first_length, second_length) = (first.len() as i32, second.len() as i32);
-    // For each cost, the index of its main diagonal in `wavefronts`, and the length of its longest gap.
-    let (mut wavefronts, mut extents) = (Vec::<Offsets>::with_capacity(64), Vec::<(i32, i32)>::with_capacity(32));
+    // For each cost, the index that its main diagonal would have in `wavefronts`, and its first and last diagonal.
+    let (mut wavefronts, mut extents) = (Vec::<Offsets>::with_capacity(64), Vec::<(i32, i32, i32)>::with_capacity(32));
     for cost in 0..=max_cost {
+        // The cost limits the gaps that lead to a diagonal, and the remaining cost those that lead on to the last one.
         let radius = (cost.saturating_sub(model.gap_opening) / model.gap_extension) as i32;
-        let get_extent = |step_cost: usize| cost.checked_sub(step_cost).map_or((0, -1), |cost| extents[cost]);
+        let (end_diagonal, end_radius) =
+            (second_length - first_length, ((max_cost - cost) / model.gap_extension) as i32);
+        let (min_diagonal, max_diagonal) =
+            ((-radius).max(end_diagonal - end_radius), radius.min(end_diagonal + end_radius));
+        let get_extent = |step_cost: usize| cost.checked_sub(step_cost).map_or((0, 0, -1), |cost| extents[cost]);
         let [before_mismatch, before_opening, before_extension] =
             [model.mismatch, model.compute_gap_cost(1), model.gap_extension].map(get_extent);
-        extents.push((wavefronts.len() as i32 + radius, radius));
-        for diagonal in -radius..=radius {
-            let get_earlier = |(main_index, radius): (i32, i32), diagonal: i32| match diagonal.abs() <= radius {
-                true => wavefronts[(main_index + diagonal) as usize],
-                false => Offsets { any: UNREACHED, insertion: UNREACHED, deletion: UNREACHED },
-            };
+        extents.push((wavefronts.len() as i32 - min_diagonal, min_diagonal, max_diagonal));
+        *cell_count += WAVEFRONT_CELL_COUNT * (1 + (min_diagonal..=max_diagonal).count());
+        for diagonal in min_diagonal..=max_diagonal {
+            let get_earlier =
+                |(main_index, min, max): (i32, i32, i32), diagonal: i32| match (min..=max).contains(&diagonal) {
+                    true => wavefronts[(main_index + diagonal) as usize],
+                    false => Offsets { any: UNREACHED, insertion: UNREACHED, deletion: UNREACHED },
+                };
             let max_offset = first_length.min(second_length - diagonal);
             let check_offset = |offset| if (0..=max_offset).contains(&offset) { offset } else { UNREACHED };
             let open_gap = |diagonal| get_earlier(before_opening, diagonal).any;
@@ -214,5 +240,26 @@ mod tests {
             }
         }
         assert_eq!(compute_distance(b"ACGT", b"CGTA", COST_MODELS[0], 20), Some(8));
+    }
+
+    #[test]
+    fn work_beside_a_long_gap_is_counted_and_linear_in_its_length() {
+        let count_cells = |gap_length: usize| {
+            let (first, second) =
+                (format!("T{}T", "CAGG".repeat(30)), format!("A{}A", "CAGG".repeat(30 + gap_length / 4)));
+            let (model, mut cell_count) = (COST_MODELS[0], 0);
+            let cost = model.compute_gap_cost(gap_length) + 2 * model.mismatch;
+            assert_eq!(
+                compute_counted_distance(first.as_bytes(), second.as_bytes(), model, cost, &mut cell_count),
+                Some(cost)
+            );
+            cell_count
+        };
+        assert!(
+            count_cells(48) > 48 && count_cells(96) < 2 * count_cells(48),
+            "{} {}",
+            count_cells(48),
+            count_cells(96)
+        );
     }
 }

@@ -356,8 +356,8 @@ impl<'a> CompositeSearch<'a> {
         let region = match self.target {
             _ if self.is_exhausted() => return true,
             Target::Variant(query) => {
-                self.cell_count += 2 * composite.sum_costs(0).pow(2) + query.variant.reference.len();
-                return composite.contains_allele(query, self.sequence);
+                self.cell_count += query.variant.reference.len();
+                return composite.align_allele(query, self.sequence, &mut self.cell_count);
             }
             Target::Region(region) => region,
         };

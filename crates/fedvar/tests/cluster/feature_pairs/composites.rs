@@ -34,6 +34,7 @@ impl Reference for RepeatReference {
 pub static SEQUENCE: LazyLock<Vec<u8>> = LazyLock::new(|| b"ATTT".repeat(250));
 
 /// Indexes into some nearby variants.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Cluster {
     indexes: Vec<usize>,
     /// `None` if it can have variants without genotypes.
@@ -124,13 +125,24 @@ pub fn exhausts_search(model: &Model, people: &[u32], query: &Variant) -> bool {
     let Some(query_allele) = create_allele(query).filter(|_| !is_structural(query)) else { return false };
     let (variants, clusters) =
         list_clusters((model, &Carriers::new(model)), people, Interval::WHOLE_CONTIG, Some(query));
-    let alleles = variants.iter().map(|nearby| create_allele(&nearby.variant).unwrap()).collect_vec();
-    let mut search = CompositeSearch::new(Target::Variant(&query_allele), &alleles, Some(&*SEQUENCE));
-    clusters.into_iter().any(|Cluster { indexes, person }| {
-        let members = indexes.into_iter().map(|allele_index| CarriedAllele { allele_index, phase: None });
-        search.find_related_alleles(members.collect(), person.map_or(Owner::Unknown, |_| Owner::Person));
-        search.is_exhausted()
-    })
+    let variants = variants.into_iter().map(|nearby| nearby.variant).collect_vec();
+    let run_search = || {
+        let alleles = variants.iter().map(|variant| create_allele(variant).unwrap()).collect_vec();
+        let mut search = CompositeSearch::new(Target::Variant(&query_allele), &alleles, Some(&*SEQUENCE));
+        clusters.iter().any(|Cluster { indexes, person }| {
+            let members = indexes.iter().map(|&allele_index| CarriedAllele { allele_index, phase: None });
+            search.find_related_alleles(members.collect(), person.map_or(Owner::Unknown, |_| Owner::Person));
+            search.is_exhausted()
+        })
+    };
+    // A document needs the same search for its result, its site and its dataset.
+    type SearchKey = (Variant, Vec<Variant>, Vec<Cluster>);
+    static RESULTS: Mutex<BTreeMap<SearchKey, bool>> = Mutex::new(BTreeMap::new());
+    let key = (query.clone(), variants.clone(), clusters.clone());
+    let known_result = RESULTS.lock().unwrap().get(&key).copied();
+    let is_exhausted = known_result.unwrap_or_else(run_search);
+    RESULTS.lock().unwrap().insert(key, is_exhausted);
+    is_exhausted
 }
 
 pub fn has_variant_composite(model: &Model, people: &[u32], query: &Variant) -> bool {

@@ -176,22 +176,17 @@ async fn answers_equal_the_model() {
             let question = Question::draw(random, &loci, datasets.len());
             if index < QUESTIONS_PER_SEED { question } else { question.draw_further_options(random) }
         };
-        let mut questions = Vec::from_iter((0..QUESTIONS_PER_SEED + FURTHER_QUESTIONS_PER_SEED).map(draw_question));
+        let questions = Vec::from_iter((0..QUESTIONS_PER_SEED + FURTHER_QUESTIONS_PER_SEED).map(draw_question));
         let expected_documents = tokio::task::block_in_place(|| compute_documents(&questions, &datasets));
-        for (question, expected) in questions.iter_mut().zip(expected_documents) {
+        for (question, expected) in questions.iter().zip(expected_documents) {
             let own_datasets: Vec<_> = question.dataset_indexes.iter().map(|&index| &datasets[index]).collect();
             let (request, features) = (question.build_request(&own_datasets), question.list_features(&own_datasets));
             let document = match federation.cluster.run_query(request.clone()).await {
                 Ok(document) => json!(document),
                 Err(error) => json!({"error": error.get_detail().unwrap_or_else(|| panic!("{error} for {request}"))}),
             };
-            let failure = find_difference("document", &expected, &document).and_then(|_| {
-                question.has_search_budget = true;
-                let questions = std::slice::from_ref(&*question);
-                let expected = tokio::task::block_in_place(|| compute_documents(questions, &datasets));
-                find_difference("document", &expected[0], &document)
-            });
-            failures.extend(failure.map(|failure| format!("{failure}\n  for {request}")));
+            let failure = find_difference("document", &expected, &document);
+            failures.extend(failure.map(|failure| format!("seed {seed}: {failure}\n  for {request}")));
             shapes.insert(question.list_shapes());
             for (first, has_first) in features.iter().copied().chain(question.list_shapes()) {
                 for &(second, has_second) in &features {

@@ -483,8 +483,7 @@ impl<'a> Oracle<'a> {
         let has_composite = self.cohorts.iter().any(|cohort| {
             let (model, people) = (&cohort.dataset.model, &cohort.people);
             cohort.map_variant(query).is_some_and(|query| {
-                has_variant_composite(model, people, &query)
-                    || self.question.has_search_budget && exhausts_search(model, people, &query)
+                has_variant_composite(model, people, &query) || exhausts_search(model, people, &query)
             })
         });
         let mut evidence = Evidence {

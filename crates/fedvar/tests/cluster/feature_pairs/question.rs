@@ -33,8 +33,6 @@ pub struct Question {
     pub filter: Option<Filter>,
     pub max_carrier_frequency: Option<f64>,
     pub dataset_limit: Option<usize>,
-    /// The model lets a variant's search of composites exhaust its budget. That is slow, and rarely matters.
-    pub has_search_budget: bool,
 }
 
 fn draw_variant(random: &mut ChaCha8Rng, loci: &[u64]) -> Variant {
@@ -102,7 +100,6 @@ impl Question {
             selects_affected: random.random_bool(0.25),
             groups_by_status: kind == Count && random.random_bool(0.3),
             filter: random.random_bool(0.3).then(|| *Filter::ALL.choose(random).unwrap()),
-            has_search_budget: false,
             max_carrier_frequency: random.random_bool(0.25).then(|| *[0.0, 0.25, 0.5, 0.7].choose(random).unwrap()),
             dataset_limit: (has_region_rows && random.random()).then(|| random.random_range(1..4)),
         }
