@@ -1,6 +1,6 @@
 """`min_dosage` together with `people` and with half calls."""
 
-from support.simple_gene import create_snv, format_record, get_verdict, list_people, register_gene
+from support.simple_gene import HEADER_LINES, create_snv, format_record, get_verdict, list_people, register_gene
 
 TWO_ALLELES = {"gene": "GENE1", "feature": "cds", "min_dosage": 2}
 
@@ -28,3 +28,28 @@ def test_half_call_may_have_a_second_allele(federation):
     assert get_verdict(federation, **TWO_ALLELES) == ["related_variants"]
     assert get_verdict(federation, **TWO_ALLELES | {"min_dosage": 3}) == "absent"
     assert get_verdict(federation, region="chr1:4000-6000", min_dosage=2) == "absent"
+
+
+def test_variant_on_both_haplotypes_may_have_two_copies(federation):
+    sequence = register_gene(federation)
+    for second_call, expected in (("0|1:1", ["related_variants"]), ("1|0:1", "absent")):
+        records = [format_record(create_snv(sequence, 1050), call, keys="GT:PS") for call in ("1|0:1", second_call)]
+        federation.add_dataset(federation.write_vcf("person", "P", records), "--replace")
+        assert get_verdict(federation, **TWO_ALLELES) == expected
+
+
+def test_haploid_call_with_a_copy_number_is_diploid_on_an_autosome(federation):
+    calls = "1:1 1:0 2:3 0:2 ./1:1"
+    records = [
+        format_record((5000, "N", "<DEL>,<DUP>"), calls, keys="GT:CN", info="END=9000", contig=contig)
+        for contig in ("chr1", "chrX")
+    ]
+    federation.add_dataset(federation.write_vcf("segments", list_people(5), records, HEADER_LINES))
+    names = ("carrier_count", "allele_count", "homozygous_count", "hemizygous_count", "allele_number")
+    for contig, expected in (
+        ("chr1", [[3, 4, 1, 0, 9], [1, 1, 0, 0, 9]]),
+        ("chrX", [[3, 3, 0, 2, 5], [1, 1, 0, 1, 5]]),
+    ):
+        rows = federation.get_result(kind="records", region=f"{contig}:6000-7000")["records"]
+        assert [[row[name] for name in names] for row in rows] == expected
+    assert federation.get_result(region="chr1:6000-7000", min_dosage=2)["carrier_count"] == 1

@@ -193,3 +193,27 @@ def test_beacon_and_matching_name_the_stale_sites(federation):
     for document, exists in [(match, True), (hit, True), (miss, False)]:
         assert document["responseSummary"]["exists"] == exists
         assert [(site["id"], site["dataAgeS"] >= TTL_S) for site in document["info"]["staleSites"]] == [("a", True)]
+
+
+def test_result_of_a_probe_keeps_its_age_in_the_next_plan(federation):
+    update_site(federation, cache_ttl_s=TTL_S, max_read_duration_s=1, stale_if_error_s=3600, resident="counts")
+    federation.write_table("files.tsv", federation.write_vcf("lab", "P0", [format_snv(100)]))
+    federation.run_command("summarize", "--manifest=files.tsv", "--output=summary")
+    federation.add_dataset("--summary", "summary")
+    with federation.start_site("b"):
+        federation.add_dataset(federation.write_vcf("other", "Q0", [format_snv(100)]), dataset_id="other", site_id="b")
+        wait_until(
+            lambda: not run_query(federation, datasets=["lab"], kind="exists", variant="chr1:150:A:T")["has_read_site"]
+        )
+        for site_id in "ab":
+            federation.inject_fault("unavailable", site_id)
+        request = {"kind": "exists", "variant": "chr1:150:A:T", "include_datasets": True}
+        wait_until(lambda: run_query(federation, **request, datasets=["lab"])["stale_sites"] == ["a"])
+        service, body = federation.service, {"assembly": "GRCh38", "timeout_s": 60, **request}
+        query_id = service.send_request("POST", "/v1/queries?wait=2", body).json()["id"]
+        # The query still waits for site b. Its next plan gets no result from the probe of site a.
+        federation.inject_fault("forbidden")
+        wait_until(lambda: run_query(federation, **request, datasets=["lab"], timeout_s=5)["state"] != "complete")
+        assert service.send_request("DELETE", "/v1/datasets/other", token=service.admin_token).status < 300
+        document = service.send_request("GET", f"/v1/queries/{query_id}?wait=60").json()
+        assert (document["state"], document["stale_sites"]) in (("complete", ["a"]), ("partial", []))

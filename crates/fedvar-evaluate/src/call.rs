@@ -302,6 +302,12 @@ impl Call {
         phase_sets.next().is_none().then_some(Phase { phase_set, haplotype_index })
     }
 
+    /// Returns whether the person has one copy by their highest dosage, although phased lines show it on both haplotypes.
+    #[inline]
+    pub(crate) fn has_both_haplotypes(&self) -> bool {
+        self.bits & HAPLOTYPE_MASK == HAPLOTYPE_MASK && self.get_copy_count(false) == 1
+    }
+
     #[inline]
     pub(crate) fn has_phase(&self) -> bool {
         self.bits & HAPLOTYPE_MASK != 0

@@ -11,7 +11,7 @@ struct PersonDosage {
     allele_count: u32,
     /// As `allele_count`, with two for a hemizygous call.
     dosage: u32,
-    /// As `dosage`, if the missing allele of each call such as `./1` is the ALT too.
+    /// As `dosage`, if the missing allele of each call such as `./1` is the ALT too, and if lines on both haplotypes are two copies.
     max_dosage: u32,
 }
 
@@ -29,10 +29,10 @@ impl RegionDosages {
         Self { min_dosage, ..Self::default() }
     }
 
-    pub(crate) fn add_carriers(&mut self, genotype: Genotype, carriers: Members<'_>) {
+    pub(crate) fn add_carriers(&mut self, genotype: Genotype, has_both_haplotypes: bool, carriers: Members<'_>) {
         let allele_count = u32::from(genotype.copy_count);
         let dosage = if genotype.is_exclusive { allele_count.max(2) } else { allele_count };
-        let max_dosage = dosage + u32::from(genotype.has_unknown_zygosity());
+        let max_dosage = dosage + u32::from(genotype.has_unknown_zygosity() || has_both_haplotypes);
         carriers.for_each(|person| self.entries.push(PersonDosage { person, allele_count, dosage, max_dosage }));
         // It bounds the memory by the number of people.
         if self.entries.len() > 4 * self.merged_count {

@@ -113,7 +113,8 @@ impl<'a> RepeatFinder<'a> {
                 };
                 let (start, max_count) = (position + 1 - MIN_REPEAT_LENGTH, MAX_REPEAT_LENGTH as usize);
                 let start = (1..start).rev().take(max_count).take_while(is_repeated).last().unwrap_or(start);
-                let end = position + (position + 1 - unit_length..).take(max_count).take_while(is_repeated).count() as u64;
+                let end =
+                    position + (position + 1 - unit_length..).take(max_count).take_while(is_repeated).count() as u64;
                 // Each multiple of the unit has the same repeat.
                 self.repeat_ends.iter_mut().step_by(unit_length as usize).for_each(|repeat_end| *repeat_end = end);
                 if end - start < MAX_REPEAT_LENGTH {

@@ -355,7 +355,12 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn accept_probed_results(&mut self) {
         let results = &self.plan.probed_results;
-        results.iter().for_each(|(index, result)| self.merger.accept_lookup(*index, result.clone()));
+        for &(index, ref result) in results {
+            self.merger.accept_lookup(index, result.clone());
+            // A later plan can reuse the result without the probe.
+            let site = &self.plan.sites[self.plan.datasets[index].site_index];
+            self.merger.set_data_age(index, site.unplanned.data_age_ms);
+        }
         for site_index in results.iter().map(|&(index, _)| self.plan.datasets[index].site_index).dedup() {
             self.progress.update_site(&self.merger, site_index);
         }

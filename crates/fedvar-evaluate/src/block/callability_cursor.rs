@@ -21,7 +21,7 @@ impl CallabilitySets {
         self.0.iter().find(|(_, people)| people.contains(person)).map_or(Callability::NONE, |entry| entry.0)
     }
 
-    fn move_people(&mut self, people: Members<'_>, callability: Callability) {
+    pub fn move_people(&mut self, people: Members<'_>, callability: Callability) {
         if self.0.iter().all(|entry| entry.0 != callability) {
             self.0.push((callability, SampleSet::default()));
         }

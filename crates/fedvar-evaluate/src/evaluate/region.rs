@@ -309,7 +309,7 @@ impl Evaluator<'_> {
                     class.call.get_genotype(self.options.pass_only).filter(|genotype| genotype.copy_count > 0);
                 if let (Some(genotype), ClassMembers::Known(people)) = (genotype, members) {
                     let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
-                    dosages.add_carriers(genotype.apply_ploidy(ploidy), people);
+                    dosages.add_carriers(genotype.apply_ploidy(ploidy), class.call.has_both_haplotypes(), people);
                 }
                 Ok(())
             })?;

@@ -17,6 +17,7 @@ use crate::cohorts::Cohorts;
 use crate::counts::VariantCounts;
 use crate::coverage::VariantCoverage;
 use crate::key::RowKey;
+use crate::long_repeats::{RepeatIndels, RepeatRow};
 use crate::sample_set::{Members, SampleSet, SetDecoder};
 use crate::{EvaluateError, MAX_COUNTED_BASE_COUNT};
 
@@ -86,6 +87,8 @@ struct RowExaminer<'a> {
     /// A row of a joint file has everybody, and needs none.
     cursor: Option<CallabilityCursor<'a>>,
     decoder: SetDecoder,
+    /// The last repeat rows with the callability over all bases. They precede the rows of their indels.
+    repeat_rows: Vec<(RepeatIndels, Row<'a>)>,
 }
 
 impl RowExaminer<'_> {
@@ -163,7 +166,14 @@ impl RowExaminer<'_> {
             true => Interval::new(position, position),
             false => find_counted_bases(key, types, self.evaluator.coverage.has_version_4_blocks),
         };
-        cursor.partition_people(position, Interval::new(bases.start.max(position), bases.end.max(position)))
+        let mut sets =
+            cursor.partition_people(position, Interval::new(bases.start.max(position), bases.end.max(position)))?;
+        for (_, row) in self.repeat_rows.iter().filter(|(indels, _)| Some(*indels) == RepeatIndels::from_key(key)) {
+            row.visit_people(self.evaluator.strata, &mut self.decoder, |person, class| {
+                sets.move_people(Members::List(&[person.0]), class.callability)
+            })?;
+        }
+        Ok(sets)
     }
 }
 
@@ -195,11 +205,15 @@ impl Evaluator<'_> {
                 continue;
             }
             let decoder = SetDecoder::default();
-            let mut examiner = RowExaminer { evaluator: self, cohorts, block, end, cursor: None, decoder };
+            let mut examiner =
+                RowExaminer { evaluator: self, cohorts, block, end, cursor: None, decoder, repeat_rows: Vec::new() };
             let (mut reader, mut withheld_rows) = (block.read_rows()?, Vec::new());
             for row_index in 0.. {
                 let Some(row) = reader.read_row()?.filter(|row| row.key.span.start <= last_interval.end) else { break };
-                if overlaps_any(intervals, row.key.get_certain_interval()) && is_selected(&row.key) {
+                if let Some(repeat) = RepeatRow::from_key(&row.key).filter(|repeat| repeat.has_all_bases) {
+                    examiner.repeat_rows.retain(|(indels, _)| indels.span.start == repeat.indels.span.start);
+                    examiner.repeat_rows.push((repeat.indels, row));
+                } else if overlaps_any(intervals, row.key.get_certain_interval()) && is_selected(&row.key) {
                     let people = examiner.select_withheld_people(&row)?;
                     visible.has_withheld_call |= people.iter().any(|entry| self.counts_person(entry.0));
                     withheld_rows.extend((!people.is_empty()).then_some(WithheldRow { row_index, people }));

@@ -79,31 +79,43 @@ fn list_candidates(alleles: &[CopyNumberAllele], copy_number: u8, is_autosome: b
     best_candidates.map(|allele| &allele.variant).collect()
 }
 
-/// The samples of one record that have FORMAT/CN and no called allele.
-pub(super) struct CopyNumbers(Vec<(u32, u8)>);
+pub(super) struct CopyNumbers {
+    /// The columns of one record that have FORMAT/CN and no called allele, each with that number.
+    uncalled: Vec<(u32, u8)>,
+    /// The same for those with a haploid call.
+    haploid: Vec<(u32, u8)>,
+}
 
 impl CopyNumbers {
     pub fn read(samples: &impl SampleFields, genotypes: &Genotypes) -> Self {
-        let mut copy_numbers = Vec::new();
+        let (mut uncalled, mut haploid) = (Vec::new(), Vec::new());
         samples.for_each_number(FieldKey::CopyNumber, |column, index, number| {
-            if index == 0 && number.round() >= 0.0 && genotypes.get_called_count(column) == 0 {
-                copy_numbers.push((column as u32, number.round() as u8));
+            match genotypes.get_called_count(column) {
+                _ if index > 0 || number.round() < 0.0 || number.is_nan() => {}
+                0 => uncalled.push((column as u32, number.round() as u8)),
+                1 => haploid.push((column as u32, number.round() as u8)),
+                _ => {}
             }
         });
-        Self(copy_numbers)
+        Self { uncalled, haploid }
+    }
+
+    /// GATK's gCNV writes one allele for both copies of an autosome. Such a call is homozygous only with CN 0.
+    pub fn widen_haploid_calls(&self, genotypes: &mut Genotypes) {
+        genotypes.widen_haploid_calls(self.haploid.iter().map(|&(column, copy_number)| (column, copy_number == 0)));
     }
 
     pub fn count_samples(&self) -> usize {
-        self.0.len()
+        self.uncalled.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.uncalled.is_empty()
     }
 
     /// Calls the samples with CN 2 as reference, for a block.
     pub fn call_neutral_samples(&self, is_autosome: bool, genotypes: &mut Genotypes) {
-        for &(column, copy_number) in &self.0 {
+        for &(column, copy_number) in &self.uncalled {
             if copy_number == 2 && is_autosome {
                 genotypes.set_reference_call(column as usize);
             }
@@ -119,7 +131,7 @@ impl CopyNumbers {
         genotypes: &mut Genotypes,
     ) {
         let mut candidates_by_number = BTreeMap::new();
-        for &(column, copy_number) in &self.0 {
+        for &(column, copy_number) in &self.uncalled {
             let (is_ambiguous, selected_candidates) = &*candidates_by_number.entry(copy_number).or_insert_with(|| {
                 let candidates = list_candidates(alleles, copy_number, is_autosome);
                 let entries = selected.clone().filter(|(variant, _)| candidates.contains(variant));

@@ -554,6 +554,9 @@ impl<'a> RecordCollector<'a> {
         let span_kind = record.get_span_kind(samples);
         let uses_copy_numbers = record.has_symbolic_allele || span_kind == SpanKind::CopyNumberBlock;
         let copy_numbers = uses_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
+        if let Some(copy_numbers) = copy_numbers.as_ref().filter(|_| decoder.is_autosome) {
+            copy_numbers.widen_haploid_calls(self.genotypes);
+        }
         let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
         self.complete_outline(span_kind, has_genotypes, copy_numbers.is_some());
         if record.has_symbolic_allele

@@ -99,6 +99,34 @@ impl Genotypes {
         self.bitmaps.remove(CallClass::Uncalled, column);
     }
 
+    /// Makes the haploid calls of ascending columns diploid. Each comes with whether it is homozygous for its ALT.
+    pub fn widen_haploid_calls(&mut self, columns: impl Iterator<Item = (u32, bool)>) {
+        let get_dosage = |is_homozygous| CARRIER_CLASSES[usize::from(is_homozygous)];
+        let mut widened_columns = Vec::new();
+        for (column, is_homozygous) in columns {
+            // `./1` has one called allele too.
+            let has_missing_allele = self.half_called_columns.binary_search(&column).is_ok()
+                || self.bitmaps.contains(CallClass::Heterozygous, column as usize);
+            if !has_missing_allele {
+                widened_columns.push((column, is_homozygous));
+            }
+        }
+        for carrier in &mut self.carriers {
+            match widened_columns.binary_search_by_key(&carrier.column, |entry| entry.0) {
+                Ok(index) if carrier.dosage.is_exclusive => carrier.dosage = get_dosage(widened_columns[index].1).1,
+                Ok(index) => _ = widened_columns.remove(index),
+                Err(_) => {}
+            }
+        }
+        for (column, is_homozygous) in widened_columns {
+            self.bitmaps.remove(CallClass::SinglyCalled, column as usize);
+            if self.bitmaps.contains(CallClass::Hemizygous, column as usize) {
+                self.bitmaps.remove(CallClass::Hemizygous, column as usize);
+                self.bitmaps.insert(get_dosage(is_homozygous).0, column as usize);
+            }
+        }
+    }
+
     /// Removes the calls of `columns`, which include every carrier.
     pub fn remove_calls(&mut self, columns: &[u32]) {
         for &column in columns {

@@ -111,13 +111,21 @@ impl Call {
         Self { has_low_quality, ..Self::from_alleles(&values.genotype) }
     }
 
+    /// A haploid call with CN stands for both copies.
+    fn widen(mut self, copy_number: Option<usize>) -> Self {
+        if let (&[Some(index)], Some(copy_number)) = (&self.alleles[..], copy_number) {
+            self.alleles = [Some(if copy_number == 0 { index } else { 0 }), Some(index)].into();
+        }
+        self
+    }
+
     fn from_block(values: &SampleValues) -> Self {
         match values {
             SampleValues { quality: Some(0), .. } => Self::default(),
             SampleValues { copy_number: Some(2), .. } if values.genotype[0].is_none() => {
                 Self::from_alleles(&[Some(0); 2])
             }
-            _ => Self::from_genotype(values),
+            _ => Self::from_genotype(values).widen(values.copy_number),
         }
     }
 
@@ -125,7 +133,9 @@ impl Call {
         let lacks_reads = values.quality == Some(0);
         let mut called_indexes = values.genotype.iter().flatten();
         match values.copy_number {
-            _ if called_indexes.clone().any(|&index| index > 0 || !lacks_reads) => Self::from_genotype(values),
+            _ if called_indexes.clone().any(|&index| index > 0 || !lacks_reads) => {
+                Self::from_genotype(values).widen(values.copy_number.filter(|_| alternates[0].starts_with('<')))
+            }
             _ if called_indexes.next().is_some() => Self::default(),
             Some(copy_number) if alternates[0].starts_with('<') => Self::from_copy_number(copy_number, alternates),
             _ => Self::default(),
