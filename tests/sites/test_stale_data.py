@@ -208,7 +208,7 @@ def test_result_of_a_probe_keeps_its_age_in_the_next_plan(federation):
         for site_id in "ab":
             federation.inject_fault("unavailable", site_id)
         request = {"kind": "exists", "variant": "chr1:150:A:T", "include_datasets": True}
-        wait_until(lambda: run_query(federation, **request, datasets=["lab"])["stale_sites"] == ["a"])
+        wait_until(lambda: run_query(federation, **request, datasets=["lab"])["stale_sites"])
         service, body = federation.service, {"assembly": "GRCh38", "timeout_s": 60, **request}
         query_id = service.send_request("POST", "/v1/queries?wait=2", body).json()["id"]
         # The query still waits for site b. Its next plan gets no result from the probe of site a.
@@ -216,4 +216,29 @@ def test_result_of_a_probe_keeps_its_age_in_the_next_plan(federation):
         wait_until(lambda: run_query(federation, **request, datasets=["lab"], timeout_s=5)["state"] != "complete")
         assert service.send_request("DELETE", "/v1/datasets/other", token=service.admin_token).status < 300
         document = service.send_request("GET", f"/v1/queries/{query_id}?wait=60").json()
-        assert (document["state"], document["stale_sites"]) in (("complete", ["a"]), ("partial", []))
+        assert (document["state"], [site["id"] for site in document["stale_sites"]]) in (
+            ("complete", ["a"]),
+            ("partial", []),
+        )
+
+
+def test_site_that_gives_only_frequencies_is_named_as_stale(federation):
+    update_site(federation, cache_ttl_s=TTL_S, max_read_duration_s=1, stale_if_error_s=3600, resident="counts")
+    federation.write_table("files.tsv", federation.write_vcf("lab", "P0 P1 P2", [format_snv(100, "0/1 0/1 0/1")]))
+    federation.run_command("summarize", "--manifest=files.tsv", "--output=summary")
+    federation.add_dataset("--summary", "summary")
+    with federation.start_site("b"):
+        federation.write_table("sheet.tsv", "sample status", "Q0 affected")
+        options = ("--samples=sheet.tsv", "--queryable-columns=status", "--min-cohort-size=1")
+        federation.add_dataset(
+            federation.write_vcf("other", "Q0", [format_snv(100)]), *options, dataset_id="other", site_id="b"
+        )
+        request = {"kind": "count", "region": "chr1:90-110", "filter": {"max_carrier_frequency": 0.3}}
+        wait_until(lambda: not federation.run_query(**request, datasets=["lab"])["has_read_site"])
+        federation.inject_fault("unavailable")
+        time.sleep(TTL_S + 1)
+        document = federation.run_query(**request, people={"status": ["affected"]})
+        assert (document["state"], [site["id"] for site in document["stale_sites"]]) in (
+            ("complete", ["a"]),
+            ("partial", []),
+        )

@@ -206,6 +206,7 @@ async fn run_own_tasks(
     };
     let mut execution = Execution::new(progress, directory, context, permit, sink, state.round);
     execution.has_read_site = frequency_run.has_read_site;
+    execution.merger.frequency_ages_ms = frequency_run.data_ages_ms;
     for (site_index, error) in frequency_run.failures {
         execution.fail_site(site_index, error);
     }
@@ -282,6 +283,8 @@ struct FrequencyRun {
     /// The sites that are in no frequency, and so cannot be complete.
     failures: SiteFailures,
     has_read_site: bool,
+    /// By site index.
+    data_ages_ms: Vec<u64>,
 }
 
 /// Takes at most half of the time until the deadline, so that a slow site leaves time for the query's own tasks.
@@ -304,7 +307,13 @@ async fn run_frequency_plan(
     execution.run(permit).await?;
     let failures = execution.list_failures();
     let Execution { merger, common_variants, has_read_site, .. } = execution;
-    Ok(FrequencyRun { common_variants: merger.finish_common_variants(common_variants), failures, has_read_site })
+    let data_ages_ms = (0..plan.sites.len()).map(|site_index| merger.compute_data_ages(site_index).0).collect();
+    Ok(FrequencyRun {
+        common_variants: merger.finish_common_variants(common_variants),
+        failures,
+        has_read_site,
+        data_ages_ms,
+    })
 }
 
 impl<'a, S: ChunkSink> Execution<'a, S> {

@@ -36,6 +36,7 @@ pub(crate) struct WorkerMetrics {
     pub resident_page_hits: Counter,
     pub resident_count_bytes: Gauge,
     pub region_count_hits: Counter,
+    pub region_sum_hits: Counter,
     pub masked_pages: Counter,
 }
 
@@ -90,6 +91,12 @@ impl WorkerMetrics {
         let (key_hits, key_bytes) = (Counter::default(), Gauge::default());
         registry.register("key_hits", "Lookups answered from resident keys", key_hits.clone());
         registry.register("key_bytes", "The part of the cache that resident keys hold", key_bytes.clone());
+        let region_sum_hits = Counter::default();
+        registry.register(
+            "region_sum_hits",
+            "Datasets whose probe was answered from an earlier count",
+            region_sum_hits.clone(),
+        );
         let region_count_hits = Counter::default();
         registry.register("region_count_hits", "Counts answered from RegionCounts pages", region_count_hits.clone());
         let (resident_page_hits, resident_count_bytes) = (Counter::default(), Gauge::default());
@@ -143,6 +150,7 @@ impl WorkerMetrics {
             resident_page_hits,
             resident_count_bytes,
             region_count_hits,
+            region_sum_hits,
             masked_pages,
         }
     }

@@ -9,7 +9,8 @@ use zstd::bulk::{Compressor, Decompressor};
 use super::{StoredDocument, format_2};
 use crate::{QueryError, format_1};
 
-/// Version 4 is the body of version 3, and then the indexes of the datasets with [`super::DatasetAnswer::may_hide_carriers`].
+/// Version 4 is the body of version 3, and then the indexes of the datasets with [`super::DatasetAnswer::may_hide_carriers`],
+/// and [`super::Answer::unknown_quality_carrier_count`].
 /// The body is in postcard, so no type in it can gain a field without a new version.
 const DOCUMENT_VERSION: u8 = 4;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -25,7 +26,8 @@ impl StoredDocument {
         let datasets = self.answer.iter().flat_map(|answer| &answer.sites).flat_map(|site| &site.datasets);
         let hiding_indexes =
             datasets.enumerate().filter(|(_, dataset)| dataset.may_hide_carriers).map(|(index, _)| index);
-        let body = codec::encode(&(self, Vec::from_iter(hiding_indexes)));
+        let quality_count = self.answer.as_ref().ok().and_then(|answer| answer.unknown_quality_carrier_count);
+        let body = codec::encode(&(self, Vec::from_iter(hiding_indexes), quality_count));
         let frames = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&body));
         let frames = Bytes::from(frames.expect("the output buffer has the worst-case size"));
         codec::encode(&(DOCUMENT_VERSION, body.len(), frames)).into()
@@ -42,7 +44,8 @@ impl StoredDocument {
         let body = body.map_err(QueryError::internal)?;
         let document: format_2::StoredDocument = match version {
             DOCUMENT_VERSION => {
-                let (mut document, hiding_indexes): (Self, Vec<usize>) = codec::decode(&body)?;
+                let (mut document, hiding_indexes, quality_count): (Self, Vec<usize>, _) = codec::decode(&body)?;
+                document.answer.iter_mut().for_each(|answer| answer.unknown_quality_carrier_count = quality_count);
                 let sites = document.answer.iter_mut().flat_map(|answer| &mut answer.sites);
                 for (index, dataset) in sites.flat_map(|site| &mut site.datasets).enumerate() {
                     dataset.may_hide_carriers = hiding_indexes.binary_search(&index).is_ok();

@@ -74,8 +74,8 @@ pub(crate) struct Answer {
     /// With `people`: for regions, and for `combine`.
     #[serde(default)]
     pub unknown_value_carrier_count: Option<u64>,
-    /// With `calls: high_quality`: for regions, and for `combine`.
-    #[serde(default)]
+    /// With `calls: high_quality`: for regions, and for `combine`. It is stored after the document.
+    #[serde(skip)]
     pub unknown_quality_carrier_count: Option<u64>,
     /// With `dataset_limit`: the first rows of each dataset of `sites`.
     pub dataset_rows: Vec<Vec<DatasetRow>>,

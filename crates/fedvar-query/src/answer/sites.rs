@@ -134,11 +134,7 @@ impl<'a> SiteBuilder<'a> {
 
     fn build_complete_site(&self, site_index: usize) -> SiteAnswer {
         let (plan, planned) = (self.plan, &self.plan.sites[site_index]);
-        let (mut data_age_ms, mut total_age_ms) = (planned.unplanned.data_age_ms, planned.unplanned.data_age_ms);
-        for totals in planned.datasets.clone().map(|index| self.merger.get_totals(index)) {
-            data_age_ms = data_age_ms.max(totals.data_age_ms);
-            total_age_ms = total_age_ms.max(totals.data_age_ms + totals.stored_age_ms);
-        }
+        let (data_age_ms, total_age_ms) = self.merger.compute_data_ages(site_index);
         let mut site = SiteAnswer {
             id: planned.site.id.clone(),
             data_age_s: total_age_ms / 1000,

@@ -78,6 +78,8 @@ pub(crate) struct Merger<'a> {
     failures: Vec<Option<SiteError>>,
     /// The datasets that lack a result, at sites that have not failed.
     open_dataset_count: usize,
+    /// By site index, the age of the data behind the frequencies of `max_carrier_frequency`. Empty without that.
+    pub frequency_ages_ms: Vec<u64>,
 }
 
 impl<'a> Merger<'a> {
@@ -88,6 +90,7 @@ impl<'a> Merger<'a> {
             batches: vec![None; if plan.has_row_tasks() { plan.tasks.len() } else { 0 }],
             datasets: (0..plan.datasets.len()).map(|dataset_index| DatasetMerge::new(plan, dataset_index, 0)).collect(),
             failures: vec![None; plan.sites.len()],
+            frequency_ages_ms: Vec::new(),
             open_dataset_count: plan.datasets.iter().filter(|dataset| !dataset.tasks.is_empty()).count(),
         }
     }
@@ -183,6 +186,15 @@ impl<'a> Merger<'a> {
     /// Records that the answer of a dataset rests on data of this age.
     pub fn set_data_age(&mut self, dataset_index: usize, data_age_ms: u64) {
         self.datasets[dataset_index].totals.data_age_ms = data_age_ms;
+    }
+
+    /// Returns the age of a site's oldest data when it was used, and with the time since a waiting query stored it.
+    pub fn compute_data_ages(&self, site_index: usize) -> (u64, u64) {
+        let site = &self.plan.sites[site_index];
+        let age_ms = site.unplanned.data_age_ms.max(self.frequency_ages_ms.get(site_index).copied().unwrap_or(0));
+        site.datasets.clone().map(|index| self.get_totals(index)).fold((age_ms, age_ms), |ages, totals| {
+            (ages.0.max(totals.data_age_ms), ages.1.max(totals.data_age_ms + totals.stored_age_ms))
+        })
     }
 
     fn close_dataset(&mut self, dataset_index: usize) -> Option<&mut DatasetTotals> {

@@ -68,6 +68,7 @@ impl<'a> RegionSummer<'a> {
         (dataset.definition.max_detail >= *required_detail).then_some(())?;
         let key = create_key((&compiled.footprint, contig_number), *interval, options)?;
         if let Some(sums) = worker.cache.get_value(dataset, CacheKey::RegionSums(key)) {
+            worker.metrics.region_sum_hits.inc();
             return Some(*sums);
         }
         let sums = self.evaluate_pages(dataset, contig_number)?;

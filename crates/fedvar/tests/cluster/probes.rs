@@ -183,7 +183,10 @@ async fn count_with_the_same_targets_as_an_earlier_one_needs_no_task() {
         (carrier_count, network.count_tasks().await - task_count)
     };
     assert_eq!(count_carriers("chr1:5000-15000").await, (1, 1));
+    // Cached pages would need no task either.
+    let hit_count = sum_worker_metric(&network.cluster, "region_sum_hits_total").await;
     assert_eq!(count_carriers("chr1:6000-25000").await, (1, 0));
+    assert!(sum_worker_metric(&network.cluster, "region_sum_hits_total").await > hit_count);
     assert_eq!(count_carriers("chr1:6000-35000").await.0, 2);
 }
 
