@@ -451,6 +451,10 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [targets-117-lifted-pseudoautosomal-variant](targets-117-lifted-pseudoautosomal-variant.md): A variant that lifts into a pseudoautosomal region of Y was "absent"
 - [targets-118-one-call-for-two-loci](targets-118-one-call-for-two-loci.md): One call of a lifted dataset counted for two loci
 - [targets-119-frameshift-named-start-lost](targets-119-frameshift-named-start-lost.md): A frameshift just after an intact start codon was `start_lost`
+- [targets-120-residue-of-shifted-deletion](targets-120-residue-of-shifted-deletion.md): A residue was "absent" beside a deletion that is named by it
+- [targets-121-frameshift-beyond-a-deletion](targets-121-frameshift-beyond-a-deletion.md): A frameshift was "absent" if its caller wrote a long in-frame deletion and an insertion
+- [targets-122-uncalled-segments](targets-122-uncalled-segments.md): A deletion in segments without any call was "absent" under a size filter
+- [targets-123-gene-only-on-y](targets-123-gene-only-on-y.md): A region ignored a pseudoautosomal gene that is annotated only on Y
 - [watches-101-uncounted-hits](watches-101-uncounted-hits.md): watches-101: no event for a hit without a count, or for a possible hit
 - [watches-102-first-answer](watches-102-first-answer.md): watches-102: a site's first answer never gave an event
 - [watches-103-outdated-counts](watches-103-outdated-counts.md): watches-103: an outdated count hid a new carrier, or gave a false event

@@ -91,6 +91,19 @@ def test_segments_outside_the_region_are_joined(federation, is_summary):
         assert get_similar_verdict(federation, f"chr1:{region}", **condition) == expected, (region, condition)
 
 
+@pytest.mark.parametrize(
+    ("calls", "expected"), [("./. ./.", "inconclusive"), ("./. 0/0", "absent"), ("0/0 0/0", "absent")]
+)
+def test_segments_without_any_call_can_be_one_deletion(federation, calls, expected):
+    records = [format_deletion(start, start + 60_000, calls) for start in (100_000, 165_000, 230_000)]
+    names = [federation.write_vcf("pair", "A B", [*records, format_deletion(900_000, 1_200_000, "0/1 0/0")])]
+    for condition in ({"min_length": 150_000}, {"min_reciprocal_overlap": 0.8}):
+        for source in write_sources(federation, names):
+            assert register_source(federation, source).returncode == 0
+            assert get_similar_verdict(federation, "chr1:100000-290000", **condition) == expected, (condition, source)
+            assert get_similar_verdict(federation, "chr1:100000-290000", min_length=250_000) == "absent"
+
+
 @pytest.mark.parametrize(("kind", "term"), [("DEL", "transcript_ablation"), ("DUP", "transcript_amplification")])
 def test_segments_of_one_person_can_contain_a_transcript(federation, kind, term):
     """The gene spans 1,001 to 2,090."""

@@ -3,7 +3,15 @@
 import random
 
 import pytest
-from support.genes import CODING_PARTS, DISTANT_EXON, OPTIONAL_EXON, Gene, register_genes, register_records
+from support.genes import (
+    CODING_PARTS,
+    DISTANT_EXON,
+    OPTIONAL_EXON,
+    Gene,
+    register_genes,
+    register_records,
+    write_sequences,
+)
 
 LOSS = {"consequences": ["lof"]}
 OPTIONAL_PARTS = [*CODING_PARTS[:2], OPTIONAL_EXON, CODING_PARTS[2]]
@@ -72,6 +80,18 @@ def test_long_insertion_that_repeats_the_next_residues_is_found_by_its_name(fede
     register_records(federation, [deletion, format_distant_snv(gene)])
     verdicts = [get_verdict(federation, target=f"GENE1 p.{change}") for change in ("His100fs", "His100", "Asp19fs")]
     assert verdicts == ["absent", "absent", "inconclusive"]
+
+
+@each_strand
+@pytest.mark.parametrize("deletion_count", [1, 2])
+def test_frameshift_beyond_a_long_deletion_in_cis_is_related(federation, strand, deletion_count):
+    gene = Gene(strand, CODONS)
+    register_genes(federation, [gene], gene.format_annotation())
+    starts = [gene.map_codon(60 + 16 * index) for index in range(deletion_count + 1)]
+    for calls, expected in [("0|1", "inconclusive"), ("1|0", "absent")]:
+        records = [gene.format_record(start, 39, "", "0|1") for start in starts[:-1]]
+        register_records(federation, [*records, gene.format_record(starts[-1], 0, "AA", calls)])
+        assert get_verdict(federation, target="GENE1 p.Trp60fs") == expected
 
 
 @each_strand
@@ -251,3 +271,23 @@ def test_record_with_exchanged_alleles_has_no_consequence(federation):
     request = {"kind": "records", "gene": "GENE1", "feature": "cds", "include_consequences": True}
     [row] = federation.get_result(**request)["records"]
     assert (row["gene"], row["consequence"], row["hgvs_p"]) == ("GENE1", None, None)
+
+
+@each_strand
+def test_pseudoautosomal_gene_that_is_annotated_only_on_y_counts_in_a_region(federation, strand):
+    """PAR1 starts at 10,001 on Y and at 60,001 on X of GRCh37."""
+    codons = {30: "CAA"}
+    x_gene, y_gene = Gene(strand, codons, "chrX", offset=70_000), Gene(strand, codons, "chrY", offset=20_000)
+    other_gene = Gene(contig="chrX", seed=2, offset=100_000)
+    sequence = f"{'N' * 70_000}{x_gene.orient_bases(x_gene.bases)}".ljust(100_000, "N") + other_gene.bases
+    lines = [other_gene.format_gene("GENE2", "g2"), *other_gene.format_transcript("NM_2.1", gene_id="g2")]
+    body = {
+        "reference_url": write_sequences(federation, "GRCh37.fa", {"chrX": sequence, "chrY": "N" * 60_000}),
+        "annotation_url": federation.write_table("genes.gff3", *lines, *y_gene.format_annotation()).as_uri(),
+    }
+    federation.service.register_resource("assemblies/GRCh37", body)
+    path = federation.write_vcf("lab", "P1", [x_gene.format_record(x_gene.map_codon(30), 1, "T")])
+    federation.add_dataset(path, "--assembly", "GRCh37")
+    for region in ("chrX", y_gene.format_region()):
+        rows = federation.get_result(kind="records", assembly="GRCh37", region=region, filter=LOSS)["records"]
+        assert [(row["gene"], row["hgvs_p"]) for row in rows] == [("GENE1", "p.Gln30Ter")]

@@ -25,6 +25,8 @@ pub struct Effect<'a> {
     pub possible_terms: ConsequenceSet,
     pub(crate) edit: Option<Edit>,
     pub(crate) protein_edit: Option<ProteinEdit>,
+    /// The effect of the placements in the coding sequence, if the least severe one is outside it.
+    pub(crate) other_coding_effect: Option<CodingEffect>,
     /// The bases of the placements that change the coding sequence with an unknown effect on the protein.
     pub(crate) unknown_span: Option<Span>,
 }
@@ -75,7 +77,15 @@ impl TranscriptModel {
                 let (terms, possible_terms) = self.classify_structural(&span, variant.end > variant.position, class);
                 let is_unknown = variant.alternate != "*" && self.changes_part_of_protein(&span);
                 let unknown_span = is_unknown.then_some(span);
-                Effect { model: self, terms, possible_terms, edit: None, protein_edit: None, unknown_span }
+                Effect {
+                    model: self,
+                    terms,
+                    possible_terms,
+                    edit: None,
+                    protein_edit: None,
+                    other_coding_effect: None,
+                    unknown_span,
+                }
             }
         }
     }
@@ -105,7 +115,15 @@ impl TranscriptModel {
             unknown_span = protein_edit.is_none().then_some(span);
         }
         let protein_edit = protein_edit.or(terms.contains(StartLost).then_some(ProteinEdit::StartLost(None)));
-        Effect { model: self, terms, possible_terms, edit: Some(edit), protein_edit, unknown_span }
+        Effect {
+            model: self,
+            terms,
+            possible_terms,
+            edit: Some(edit),
+            protein_edit,
+            other_coding_effect: None,
+            unknown_span,
+        }
     }
 
     fn predict_edit(&self, edit: Edit) -> Effect<'_> {
@@ -150,10 +168,11 @@ impl TranscriptModel {
         }
         let (terms, is_coding) = mildest.expect("an edit has a placement");
         let protein_edit = match is_coding {
-            true => coding_effect.and_then(|effect| effect.protein_edit),
+            true => coding_effect.take().and_then(|effect| effect.protein_edit),
             false => terms.contains(StartLost).then_some(ProteinEdit::StartLost(None)),
         };
-        Effect { model: self, terms, possible_terms: all_terms - terms, edit: Some(edit), protein_edit, unknown_span }
+        let (possible_terms, other_coding_effect) = (all_terms - terms, coding_effect);
+        Effect { model: self, terms, possible_terms, edit: Some(edit), protein_edit, other_coding_effect, unknown_span }
     }
 
     /// Returns the terms that the coding bases of `edit` can have, if its `span` crosses an edge of the coding sequence.

@@ -160,7 +160,7 @@ impl PreparedTranscript {
         [required, searched]
     }
 
-    /// Returns the bases in which an insertion can be named by a later residue that `terms` or the target asks for.
+    /// Returns the bases in which an indel can be named by a distant residue that `terms` or the target asks for.
     fn list_remote_intervals(&self, terms: ConsequenceSet) -> Vec<Interval> {
         match &self.target {
             Some(target) => target.list_remote_intervals(&self.model),
@@ -210,7 +210,10 @@ impl PreparedTranscript {
             (effect.protein_edit.is_some() || !effect.possible_terms.is_empty())
                 && change.compare_variant(&self.model, variant, sequence) == Agreement::Confirmed
         };
+        let matches_placement =
+            |other: &CodingEffect| self.meets_condition(condition, other.terms, other.protein_edit.as_ref());
         !all_terms.is_disjoint(condition.terms) && (is_unknown || has_other_name())
+            || effect.other_coding_effect.as_ref().is_some_and(matches_placement)
             || effect.edit.as_ref().is_some_and(|edit| self.may_meet_in_part(condition, target, edit))
             || self.may_meet_in_split_codon(condition, effect)
     }
@@ -304,7 +307,7 @@ impl ConsequenceFilter {
     /// Limits the filter to the sorted `regions`, and returns the intervals to search.
     ///
     /// Those are the *target intervals*, and further bases in which only some records count: remote coding bases for a
-    /// spelled insertion, and the base before a region for a symbolic insertion, whose span is only that base.
+    /// spelled indel, and the base before a region for a symbolic insertion, whose span is only that base.
     pub fn restrict_to_regions(&mut self, regions: &[Interval], sequence: &dyn ContigSequence) -> Vec<Interval> {
         let local_intervals = self.list_local_intervals(sequence);
         let target_intervals = intersect_intervals(regions, &local_intervals);

@@ -109,15 +109,25 @@ impl ProteinTarget {
         [required, searched].map(|span| model.convert_to_intervals(model.list_exon_parts(span)))
     }
 
-    /// Returns the earlier coding bases, if an insertion there can be selected: one that encodes the residues up to the
-    /// target with other codons, and then has a stop or shifts the frame.
+    /// Returns the further coding bases in which a selected variant can be.
+    ///
+    /// Any earlier insertion can encode the residues up to the target with other codons, and then have a stop or shift
+    /// the frame. A deletion is selected for each residue that it removes at some position in a repeat of the protein.
     pub fn list_remote_intervals(&self, model: &TranscriptModel) -> Vec<Interval> {
-        let CodingRegion { span, translation, .. } = model.coding.as_ref().expect("a target fits a protein");
-        if !matches!(self, Self::Residues(_)) && !self.can_be_frameshift(&translation.protein) {
-            return Vec::new();
-        }
-        let [codons, _] = self.map_codons(model);
-        model.convert_to_intervals(model.list_exon_parts(span.start..codons.start))
+        let CodingRegion { indexes, translation, .. } = model.coding.as_ref().expect("a target fits a protein");
+        let protein = &translation.protein[..];
+        let last_residue = match self {
+            Self::Residues(range) => {
+                let tail = &protein[range.end - 1..];
+                let count_shifts =
+                    |length| tail.iter().zip(&tail[length..]).take_while(|pair| pair.0 == pair.1).count();
+                range.end - 1 + (1..tail.len()).map(count_shifts).max().unwrap_or(0)
+            }
+            _ if self.can_be_frameshift(protein) => self.compute_extent(protein).start,
+            _ => return Vec::new(),
+        };
+        let end_index = indexes.end.min(indexes.start + 3 * (last_residue as i64 + 1));
+        model.convert_to_intervals(model.list_exon_parts(model.map_indexes(indexes.start..end_index)))
     }
 
     fn can_be_frameshift(&self, protein: &[u8]) -> bool {

@@ -118,6 +118,14 @@ fn frameshift_that_can_be_placed_across_the_start_codon_keeps_it() {
     check_matches(create_gene, GeneticCode::Standard, &cases);
 }
 
+/// The duplication of the donor is also an insertion in the codon of Trp6, which puts a stop after that residue.
+#[test]
+fn coding_placement_of_an_intronic_insertion_is_related_to_its_residue() {
+    let cases = [("p.Tyr7", "c.17+1_17+3dup", Possible), ("p.Trp6", "c.17+1_17+3dup", No)];
+    let create_gene = |is_reverse| Gene::new(CODING_BASES, is_reverse);
+    check_matches(create_gene, GeneticCode::Standard, &cases);
+}
+
 #[test]
 fn first_codon_of_an_incomplete_transcript_is_no_start_codon() {
     let (sequence, span) = (b"TACGATAAATAA".to_vec(), Interval::new(1, 12));
@@ -267,6 +275,19 @@ fn check_mnv_names(seed: u64) {
         }
     }
     assert!(checked_count > 8000, "{checked_count}");
+}
+
+/// Leu (TTA), Lys, Leu (CTG), Lys (AAG): the protein repeats further than the bases do.
+#[test]
+fn deletion_is_found_by_each_residue_that_it_can_remove() {
+    for gene in [false, true].map(|is_reverse| Gene::new("ATGGGCGATGGCGATGGCTTAAAACTGAAGGATTAA", is_reverse)) {
+        let model = gene.translate(GeneticCode::Standard).unwrap();
+        for change in ["c.19_24del", "c.25_30del"] {
+            for text in ["p.Leu7", "p.Lys8", "p.Leu9", "p.Lys10"] {
+                assert_found(&model, text, &gene.map_change(change).unwrap(), &gene.sequence);
+            }
+        }
+    }
 }
 
 /// The insertion's anchor base is in the intron, which splits the codon of Trp6.

@@ -78,7 +78,9 @@ impl Evaluator<'_> {
             rows.push(row);
             Ok(ControlFlow::Continue(()))
         })?;
-        let composites = self.find_composites(query, &self.select_existing_rows(&rows)?, &[])?;
+        let rows = self.select_existing_rows(&rows)?;
+        let composites =
+            self.find_composites(query.include_long_alleles(rows.iter().map(|row| row.key)), &rows, &[])?;
         let is_related = composites.has_unlisted_composite || !composites.variants.is_empty();
         Ok(LookupResult {
             reasons: is_related.then_some(Reason::RelatedVariants).into_iter().collect(),
@@ -91,7 +93,8 @@ impl Evaluator<'_> {
         let condition = self.options.consequences.as_deref().map(|filter| filter as _);
         let lists_frequent_composites = self.options.max_rare_carrier_count > 0;
         let region = RegionTarget { interval, filter, condition, frequent_variants, lists_frequent_composites };
-        CompositeQuery::from_region(region, self.sequence)
+        let query = CompositeQuery::from_region(region, self.sequence);
+        if self.options.is_protein_target() { query.allow_extension() } else { query }
     }
 
     /// Appends the tiles in which the variants that the filter leaves out of `selection` can form a composite.

@@ -15,12 +15,12 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::copy_numbers::{count_bases, is_copy_number_change};
 use super::{Evaluator, visit_rows};
-use crate::EvaluateError;
 use crate::answer::RegionAnswer;
 use crate::block::{Block, Row};
 use crate::key::RowKey;
 use crate::operation::{SEQUENCE_INVARIANT, Selection};
-use crate::sample_set::SetDecoder;
+use crate::sample_set::{PersonNumber, SetDecoder};
+use crate::{EvaluateError, SitesOnlyEvidence};
 
 /// A call can end this far before the end of its target, because targets are often padded.
 const MAX_TARGET_PADDING: u64 = 200;
@@ -31,7 +31,7 @@ const MAX_PAIR_COUNT: usize = 2_000_000;
 /// What it costs to compare one run with the target, in pairs of calls.
 const RUN_PAIR_COUNT: usize = 100;
 
-/// A symbolic loss or gain that exists among the query's people.
+/// A symbolic loss or gain that exists among the query's people, or on whose lines none of them has a call.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Segment {
     span: Interval,
@@ -127,7 +127,7 @@ impl RunSearch<'_> {
 }
 
 impl Evaluator<'_> {
-    /// Returns `None` unless `row` is a segment that exists.
+    /// Returns `None` unless `row` is a [`Segment`].
     fn read_segment(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<Option<Segment>, EvaluateError> {
         if !is_segment(&row.key) {
             return Ok(None);
@@ -142,6 +142,15 @@ impl Evaluator<'_> {
                         carriers.push(Some(person));
                     }
                 });
+            })?;
+        } else if self.find_structural_call(row, decoder)? == Some(false) {
+            // Its caller found it in somebody on its lines.
+            carriers.extend((row.sites_only_evidence == SitesOnlyEvidence::Unconfirmed).then_some(None));
+            row.visit_people(self.strata, decoder, |PersonNumber(person), class| {
+                let is_counted = self.list_groups().any(|group| group.is_none_or(|group| group.contains(person)));
+                if is_counted && class.call.get_genotype(self.options.pass_only).is_some() {
+                    carriers.push(Some(person));
+                }
             })?;
         }
         carriers.extend(self.list_withheld_people(row)?.into_iter().map(Some));
@@ -235,7 +244,9 @@ impl Evaluator<'_> {
             if is_segment(&row.key)
                 && span.end >= self.options.min_end
                 && self.find_segment_reach(span).is_some()
-                && (self.count_row(&row, decoder)?.counts.exists() || !self.list_withheld_people(&row)?.is_empty())
+                && (self.count_row(&row, decoder)?.counts.exists()
+                    || self.find_structural_call(&row, decoder)? == Some(false)
+                    || !self.list_withheld_people(&row)?.is_empty())
             {
                 answer.segment_seeds.push(span);
             }

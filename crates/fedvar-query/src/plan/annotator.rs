@@ -13,6 +13,8 @@ use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 use fedvar_reference::{AnnotatedTranscript, Annotation, Feature, GeneLocus, Reference};
 
+use super::pseudoautosomal::{list_genes_in, move_transcript_to_x};
+
 /// The genes of this many bases after a variant are kept for the next ones, because rows are sorted.
 const WINDOW_LENGTH: u64 = 8192;
 
@@ -30,6 +32,7 @@ type MainTranscript<'a> = Result<NamedTranscript, &'a GeneLocus>;
 pub(crate) struct Annotator {
     annotation: Arc<Annotation>,
     reference: Arc<Reference>,
+    build_name: Name,
     /// The copies of the transcript that the request states or implies.
     stated_transcripts: Vec<NamedTranscript>,
     /// Among several genes, one is preferred in which the variant has one of these.
@@ -66,32 +69,37 @@ impl Annotator {
     pub fn new(
         annotation: Arc<Annotation>,
         reference: Arc<Reference>,
+        build_name: Name,
         stated_transcripts: Vec<NamedTranscript>,
         terms: ConsequenceSet,
     ) -> Self {
-        Self { annotation, reference, stated_transcripts, terms }
+        Self { annotation, reference, build_name, stated_transcripts, terms }
     }
 
     pub fn create_cursor(&self) -> AnnotationCursor<'_> {
         AnnotationCursor { annotator: self, window: None, nearby_transcripts: Vec::new() }
     }
 
-    /// Yields the transcripts of `gene` that map to the reference, the main one first.
-    fn list_mapped_transcripts<'a>(&'a self, gene: &'a GeneLocus) -> impl Iterator<Item = NamedTranscript> {
+    /// Yields the transcripts of `gene` that map to `contig` of the reference, the main one first.
+    fn list_mapped_transcripts<'a>(
+        &'a self,
+        gene: &'a GeneLocus,
+        contig: &'a ContigKey,
+    ) -> impl Iterator<Item = NamedTranscript> {
         let translate = |transcript: &AnnotatedTranscript| {
-            let model = self.reference.translate_transcript(&gene.contig, transcript.get_alignment()?)?.ok()?;
-            Some(NamedTranscript {
-                gene: gene.name.clone(),
-                id: transcript.id.clone(),
-                contig: gene.contig.clone(),
-                model,
-            })
+            let layout = transcript.get_alignment()?;
+            let moved_layout = match gene.contig == *contig {
+                true => None,
+                false => Some(move_transcript_to_x(&self.build_name, &gene.contig, layout)?),
+            };
+            let model = self.reference.translate_transcript(contig, moved_layout.as_ref().unwrap_or(layout))?.ok()?;
+            Some(NamedTranscript { gene: gene.name.clone(), id: transcript.id.clone(), contig: contig.clone(), model })
         };
         sort_by_preference(self.annotation.list_transcripts(gene)).into_iter().filter_map(translate)
     }
 
-    fn find_main_transcript<'a>(&self, gene: &'a GeneLocus) -> MainTranscript<'a> {
-        self.list_mapped_transcripts(gene).next().ok_or(gene)
+    fn find_main_transcript<'a>(&self, gene: &'a GeneLocus, contig: &ContigKey) -> MainTranscript<'a> {
+        self.list_mapped_transcripts(gene, contig).next().ok_or(gene)
     }
 
     /// Describes a `variant` that is far from the queried or the main transcripts, if it is in a gene.
@@ -101,8 +109,8 @@ impl Annotator {
         variant: &Variant,
         sequence: &dyn ContigSequence,
     ) -> Option<VariantConsequence> {
-        let genes = self.annotation.list_genes_in(contig, variant.span());
-        let transcripts = Vec::from_iter(genes.iter().flat_map(|gene| self.list_mapped_transcripts(gene)));
+        let genes = list_genes_in(&self.annotation, &self.build_name, contig, variant.span());
+        let transcripts = Vec::from_iter(genes.iter().flat_map(|gene| self.list_mapped_transcripts(gene, contig)));
         let effects =
             transcripts.iter().map(|named| (named, named.model.predict_effect(variant, Default::default(), sequence)));
         let effects = effects.filter(|(_, effect)| effect.get_most_severe() < Consequence::Upstream);
@@ -128,8 +136,8 @@ impl<'a> AnnotationCursor<'a> {
         if !self.window.as_ref().is_some_and(|(key, interval)| interval.contains(span) && key == contig) {
             let (annotator, interval) = (self.annotator, span.extend_right(WINDOW_LENGTH));
             let reach = interval.extend_left(FLANK_LENGTH).extend_right(FLANK_LENGTH + 1);
-            let genes = annotator.annotation.list_genes_in(contig, reach).into_iter();
-            self.nearby_transcripts = genes.map(|gene| annotator.find_main_transcript(gene)).collect();
+            let genes = list_genes_in(&annotator.annotation, &annotator.build_name, contig, reach).into_iter();
+            self.nearby_transcripts = genes.map(|gene| annotator.find_main_transcript(gene, contig)).collect();
             self.window = Some((contig.clone(), interval));
         }
         &self.nearby_transcripts

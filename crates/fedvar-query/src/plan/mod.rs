@@ -14,6 +14,7 @@ mod options;
 mod outline;
 mod people;
 mod people_values;
+mod pseudoautosomal;
 mod scope;
 mod split;
 mod standalone;

@@ -27,7 +27,6 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_genome::matching::find_stated_end;
 use fedvar_genome::normalize::ContigSequence;
-use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::target::{
     PastedTarget, TargetError, TargetKind, classify_target, is_accession, parse_region, parse_spelling,
 };
@@ -42,6 +41,7 @@ use self::lift::LiftedLoci;
 pub(crate) use self::unknown_genes::matches_stored_entry;
 use self::variant::ResolvedVariant;
 use super::margin::compute_repeat_margin;
+use super::pseudoautosomal::list_pseudoautosomal_regions;
 use super::scope::Scope;
 use super::{Annotator, Purpose};
 use crate::QueryError;
@@ -438,15 +438,6 @@ impl TargetResolver<'_> {
         target.loci.extend(loci);
         Ok(())
     }
-}
-
-/// Returns none unless `key` is Y.
-fn list_pseudoautosomal_regions(
-    build_name: &str,
-    key: &ContigKey,
-) -> impl Iterator<Item = PseudoautosomalRegion> + use<> {
-    let assembly = (key.as_str() == "Y").then(|| HumanAssembly::from_name(build_name)).flatten();
-    assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions)
 }
 
 async fn yield_periodically(entry_index: usize) {

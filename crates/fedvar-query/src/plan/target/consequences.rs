@@ -21,6 +21,7 @@ use super::variant::ResolvedVariant;
 use super::{Target, TargetContig, TargetForm, TargetResolver, is_primary_contig};
 use crate::QueryError;
 use crate::plan::annotator::{Annotator, NamedTranscript, sort_by_preference};
+use crate::plan::pseudoautosomal::list_genes_in;
 
 /// Bounds the time and the memory for a filter's translations. Human chromosome 1 has about this many coding transcripts.
 const MAX_FILTER_TRANSCRIPT_COUNT: usize = 10_000;
@@ -88,7 +89,9 @@ impl TargetResolver<'_> {
         echo.transcript = copies.first().filter(|_| is_one_transcript).map(|copy| copy.id.to_string());
         let reference = self.reference.expect("transcripts need a reference").clone();
         let terms = condition.as_ref().map_or(ConsequenceSet::all(), |condition| condition.terms);
-        let annotator = Annotator::new(annotation.clone(), reference, transcripts.clone(), terms).into();
+        let annotator =
+            Annotator::new(annotation.clone(), reference, self.get_build_name().into(), transcripts.clone(), terms)
+                .into();
         Ok(Some(ConsequenceQuery { annotator, annotation, condition, transcripts }))
     }
 
@@ -194,8 +197,11 @@ impl TargetResolver<'_> {
                 }
             }
             if condition.keeps_intergenic() {
-                let genes = regions.iter().flat_map(|&region| query.annotation.list_genes_in(&contig.key, region));
-                parts.gene_intervals.extend(genes.flat_map(|gene| gene.get_intervals(Feature::Gene)));
+                let list_genes = |&region| list_genes_in(&query.annotation, self.get_build_name(), &contig.key, region);
+                let genes = regions.iter().flat_map(list_genes);
+                parts
+                    .gene_intervals
+                    .extend(genes.flat_map(|gene| self.list_gene_intervals(gene, Feature::Gene, contig)));
             }
             let mut filter = ConsequenceFilter::new(condition.clone(), GeneticCode::for_contig(&contig.key), parts);
             let intervals = filter.restrict_to_regions(&regions, sequence);
@@ -224,7 +230,8 @@ impl TargetResolver<'_> {
             return self.find_gene(&query.annotation, gene);
         }
         let list_genes = |region: &Interval| {
-            query.annotation.list_genes_in(&contig.key, region.extend_left(FLANK_LENGTH).extend_right(FLANK_LENGTH))
+            let reach = region.extend_left(FLANK_LENGTH).extend_right(FLANK_LENGTH);
+            list_genes_in(&query.annotation, self.get_build_name(), &contig.key, reach)
         };
         Ok(regions.iter().flat_map(list_genes).unique_by(|&gene| std::ptr::from_ref(gene)).collect())
     }

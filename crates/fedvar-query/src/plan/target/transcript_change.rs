@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use fedvar_consequence::{Agreement, TranscriptModel};
-use fedvar_genome::contig::ContigKey;
 use fedvar_genome::target::{TargetError, TranscriptText};
 use fedvar_genome::transcript::Transcript;
 use fedvar_reference::{AnnotatedTranscript, Annotation};
@@ -11,8 +10,9 @@ use fedvar_reference::{AnnotatedTranscript, Annotation};
 use super::gene::partition_names;
 use super::other_spellings::{Notations, Reading};
 use super::variant::{ResolvedVariant, select_only_variant};
-use super::{TargetContig, TargetResolver, list_pseudoautosomal_regions, prefer_primary_copies};
+use super::{TargetContig, TargetResolver, prefer_primary_copies};
 use crate::QueryError;
+use crate::plan::pseudoautosomal::move_transcript_to_x;
 
 /// A transcript whose positions map to the reference.
 pub(super) struct PlacedTranscript {
@@ -51,7 +51,8 @@ impl TargetResolver<'_> {
         let Some(layout) = layout else {
             return Err(refuse("is incomplete or does not align to the genome without gaps"));
         };
-        let moved_layout = self.move_transcript_to_x(&self.resolve_key(transcript.contig.as_str())?, layout);
+        let moved_layout =
+            move_transcript_to_x(self.get_build_name(), &self.resolve_key(transcript.contig.as_str())?, layout);
         let contig = self.resolve_contig(if moved_layout.is_some() { "X" } else { transcript.contig.as_str() })?;
         self.check_cambridge_sequence(&contig.key)?;
         let layout = moved_layout.as_ref().unwrap_or(layout);
@@ -59,18 +60,6 @@ impl TargetResolver<'_> {
             .ok_or(TargetError::ReferenceRequired)?
             .map_err(|error| refuse(&format!("does not fit the reference, because {error}")))?;
         Ok(PlacedTranscript { contig, model })
-    }
-
-    /// Returns `None` unless `transcript` lies wholly in a pseudoautosomal region of Y.
-    fn move_transcript_to_x(&self, contig: &ContigKey, transcript: &Transcript) -> Option<Transcript> {
-        let span = transcript.get_span();
-        let region =
-            list_pseudoautosomal_regions(self.get_build_name(), contig).find(|region| region.on_y.contains(span))?;
-        Some(Transcript {
-            exons: transcript.exons.iter().filter_map(|&exon| region.move_to_x(exon)).collect(),
-            coding_span: transcript.coding_span.and_then(|span| region.move_to_x(span)),
-            ..*transcript
-        })
     }
 
     pub(super) fn map_change(
