@@ -41,10 +41,11 @@ fn format_row(argument: &Arg) -> Option<String> {
 impl Page {
     fn add_command(&mut self, path: &str, command: &Command) {
         let about = command.get_about().map_or(String::new(), |about| format!("{about}."));
-        if !command.has_subcommands() || command.get_arguments().next().is_some() {
+        let is_tool = TOOLS.contains(&command.get_name()) && path.split(' ').count() == 2;
+        if is_tool || !command.has_subcommands() || command.get_arguments().next().is_some() {
             write!(self.text, "\n## {path}\n\n{about}").unwrap();
         }
-        if TOOLS.contains(&command.get_name()) && path.split(' ').count() == 2 {
+        if is_tool {
             self.text += " `--help` lists its options.\n";
             return;
         }
@@ -60,6 +61,7 @@ impl Page {
             match format_row(argument) {
                 Some(row) if self.first_commands.entry(row.clone()).or_insert(path.into()) == path => rows += &row,
                 _ if argument.get_help_heading() == Some("Connection") => {}
+                Some(_) if let Some(long) = argument.get_long() => other_names.push(format!("`--{long}`")),
                 _ => other_names.push(format_name(argument)),
             }
         }

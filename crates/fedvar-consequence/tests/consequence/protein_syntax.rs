@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 use crate::filter::{create_filter, parse_condition};
 use crate::gene::{CODING_BASES, Gene};
 use crate::random_genome::RandomGenome;
+use crate::run_seeds;
 
 #[test]
 fn text_that_is_not_consumed_is_refused() {
@@ -65,9 +66,13 @@ fn stop_can_follow_the_last_residue_of_an_incomplete_protein() {
 /// A suffix can only repeat what the notation states: the deleted or duplicated range, or that a new stop exists.
 #[test]
 fn appended_text_changes_the_target_or_is_refused() {
+    run_seeds(5, check_appended_texts);
+}
+
+fn check_appended_texts(seed: u64) {
     const SUFFIXES: [&str; 16] =
         ["Ala", "W", "Ter", "*", "7", "[13]", "(2)", ";Ala2Gly", "del", "dup", "ins", "fs", "ext", "_", "foo", "="];
-    let (mut genome, mut random) = (RandomGenome::new(5, 10), rand_chacha::ChaCha8Rng::seed_from_u64(5));
+    let (mut genome, mut random) = (RandomGenome::new(seed, 10), rand_chacha::ChaCha8Rng::seed_from_u64(seed));
     for (variant, gene_index) in genome.draw_variants(10_000) {
         let model = &genome.models[gene_index];
         let effect = model.predict_effect(&variant, Default::default(), &genome.sequence);

@@ -52,7 +52,7 @@ struct Definition {
     /// targets_format, call_set and assay.
     #[arg(long, group = "source", value_name = "PATH")]
     manifest: Option<String>,
-    /// At an S3 site, every VCF and BCF file whose path starts with this text, with its index and summary.
+    /// At an S3 or Azure site, every VCF and BCF file whose path starts with this text, with its index and summary.
     #[arg(long, group = "source")]
     prefix: Option<String>,
     /// The --output directory of `fedvar summarize --manifest`. Queries read its newest version, and not the files.

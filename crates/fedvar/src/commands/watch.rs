@@ -25,7 +25,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Stores a count, which gives an event whenever a site gains carriers, and prints its ID.
-    #[command(group = clap::ArgGroup::new("input").required(true))]
+    #[command(group = clap::ArgGroup::new("input").required(true), mut_arg("group_by", |argument| argument.hide(true)))]
     Add {
         #[command(flatten)]
         request: Box<RequestArguments>,

@@ -78,7 +78,7 @@ enum Resource {
         #[command(flatten)]
         options: audit::Options,
     },
-    /// Saves the sites, assemblies, datasets, token hashes and audit log to a file.
+    /// Saves the sites, assemblies, datasets, token hashes, watches and audit log to a file.
     Backup {
         file: PathBuf,
         /// Leaves out the audit log.

@@ -58,7 +58,7 @@ pub struct Arguments {
     /// Prints or saves the answer of an earlier query instead.
     #[arg(long, group = "input", conflicts_with = "RequestArguments")]
     id: Option<String>,
-    /// Deletes the stored answer of --id, which frees its quota.
+    /// Releases the stored answer of --id, which frees its quota.
     #[arg(long, requires = "id", conflicts_with_all = ["RequestArguments", "recent", "output", "format"])]
     release: bool,
     /// Lists your latest queries instead [default: 20].
