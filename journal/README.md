@@ -21,6 +21,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [compiled-plans](compiled-plans.md): A query costs only the datasets that have something to say
 - [consequences](consequences.md): Consequences are computed from the reference, as one more predicate on variants
 - [consortium](consortium.md): Generating 20 million people
+- [contradictions-of-0.4](contradictions-of-0.4.md): The contradictions in the manual of 0.4
 - [control-plane](control-plane.md): Keeping overload away from the control plane
 - [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together

@@ -62,3 +62,14 @@ Tests: `frameshift_after_a_long_synonymous_insertion_is_found_by_its_name`, the 
 ### Cost
 
 Such a target has one task for each earlier coding exon and dataset, in place of one or two: at most as many as the gene's `lof`. Missense changes and in-frame indels are unchanged.
+
+A gene of 20 exons, 5 kb apart, in a file of 500 people with an SNV every 40 bases, with `cache_ttl_s` 0:
+
+| `count` of | Plain file, before | After | Summary, before | After |
+| --- | --- | --- | --- | --- |
+| A missense change | 2 reads, 519 kB | The same | 2 reads, 8 kB | The same |
+| A stop in exon 10 | 2 reads, 519 kB | 8 reads, 1,692 kB | 2 reads, 8 kB | 7 reads, 28 kB |
+| A stop in exon 20 | 2 reads, 540 kB | 18 reads, 3,536 kB | 2 reads, 8 kB | 12 reads, 49 kB |
+| `lof` | 18 reads, 3,526 kB | The same | 13 reads, 57 kB | The same |
+
+A dataset that stored its longest inserted allele could bound the remote bases, and most would need few. That changes the catalog's entries, and helps no dataset until it is read again, so it was not built.
