@@ -53,7 +53,8 @@ code ran for 900 s more under AddressSanitizer. None found a fault.
 
 `protein_target` imitates the planner's steps, so it never reached `build_plan`. `query_plan` sends any request through validation and the real planner, on six genes of both strands, on chr1, X and chrM,
 each with a second transcript that does not map. A panic or an internal error is a finding. Its catalog has no chain, no identifiers and no human assembly, so it does not reach lifting or the pseudoautosomal regions.
-It is behind the feature `planner`, because the lints of `fuzz/` would otherwise check most of the service a second time.
+It was behind a feature, because the lints of `fuzz/` check most of the service a second time for it. Nothing then noticed if it stopped compiling, so the feature is gone.
+From an empty directory, those lints take 308 s of CPU in place of 111, and 786 MB in place of 306.
 
 | Target | Inputs in 600 s | Edges | Findings |
 | --- | --- | --- | --- |

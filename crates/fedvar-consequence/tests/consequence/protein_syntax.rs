@@ -79,12 +79,20 @@ fn check_appended_texts(seed: u64) {
         let Some(text) = effect.format_protein_change() else { continue };
         let suffix: String = (0..random.random_range(1..3)).map(|_| *SUFFIXES.choose(&mut random).unwrap()).collect();
         let Ok(change) = ProteinChange::parse_target(&format!("{text}{suffix}")) else { continue };
-        let repeats_range = ["del", "dup"].iter().any(|keyword| text.ends_with(keyword))
-            && (!text.contains('_') && text.starts_with(&format!("p.{}", suffix.replace('W', "Trp"))) || suffix == "7");
+        let range = text.strip_suffix("del").or(text.strip_suffix("dup"));
+        let repeats_range = range.is_some_and(|range| is_repeated_range(&range[2..], &suffix));
         assert!(repeats_range || change != ProteinChange::parse_target(&text).unwrap(), "{text} {suffix}");
         let condition = Condition { terms: ConsequenceSet::all(), protein_change: Some(change) };
         if condition.fits_transcript(model) {
             create_filter(condition, model).classify(&variant, Default::default(), &genome.sequence);
         }
     }
+}
+
+/// Returns whether `suffix` is the length of `range`, such as `Ala2_Gly3`, or all of its residues.
+fn is_repeated_range(range: &str, suffix: &str) -> bool {
+    let (names, numbers): (String, Vec<_>) = range.split('_').map(|end| end.split_at(3)).unzip();
+    let [first, last] = [numbers[0], numbers[numbers.len() - 1]].map(|number| number.parse::<usize>().unwrap());
+    let length = last + 1 - first;
+    suffix == length.to_string() || length <= 2 && suffix.replace('W', "Trp").replace('*', "Ter") == names
 }
