@@ -26,6 +26,9 @@ use crate::server::SiteState;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// The number of body bytes for each write.
 const PART_SIZE: u64 = 256 * 1024;
+/// On a full link a part is smaller, down to one packet, because a real link is never silent.
+const MAX_PART_DURATION: Duration = Duration::from_secs(1);
+const MIN_PART_SIZE: u64 = 1460;
 /// Inside the compressed data of a BGZF block that starts at index 0.
 const DEFLATE_DATA_INDEX: usize = 20;
 
@@ -121,8 +124,9 @@ async fn send_response<S: Stream>(
     };
     let mut slot = Some(slot);
     let mut transfer = site.link.start_transfer(range.end - range.start);
-    for offset in range.clone().step_by(PART_SIZE as usize) {
-        let size = PART_SIZE.min(range.end - offset);
+    let mut offset = range.start;
+    while offset < range.end {
+        let size = transfer.compute_share(MAX_PART_DURATION).clamp(MIN_PART_SIZE, PART_SIZE).min(range.end - offset);
         transfer.wait_for_bytes(size).await;
         let file = object.get_file().filter(|_| S::IS_PLAIN && !is_corrupt);
         if file.is_none() {
@@ -140,6 +144,7 @@ async fn send_response<S: Stream>(
             None => timeout(write_timeout, write_bytes(stream, &buffer)).await??,
         }
         buffer.clear();
+        offset += size;
     }
     Ok(())
 }

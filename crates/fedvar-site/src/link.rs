@@ -115,6 +115,12 @@ pub(crate) struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
+    /// Returns the bytes that the link now carries for it in `duration`.
+    pub(crate) fn compute_share(&self, duration: Duration) -> u64 {
+        let schedule = self.link.schedule.lock();
+        (schedule.bytes_per_second * duration.as_secs_f64() / schedule.ends.len().max(1) as f64) as u64
+    }
+
     /// Waits until the link has carried the next `byte_count` bytes.
     pub(crate) async fn wait_for_bytes(&mut self, byte_count: u64) {
         let (sender, receiver) = oneshot::channel();

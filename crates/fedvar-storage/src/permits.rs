@@ -170,6 +170,7 @@ impl PermitPool {
         request: Option<&ObjectRequest>,
         now: Instant,
     ) -> Permit {
+        schedule.health.throughput.requested_byte_count += if class == WorkClass::Interactive { size } else { 0 };
         let (start, connection) = schedule.start_request(size, request, now);
         let mut permit = self.wrap_connection(schedule, epoch, class, connection, start);
         (permit.unused_byte_count, permit.path) = (size, request.map(|request| request.path.clone()));

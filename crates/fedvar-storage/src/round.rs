@@ -97,10 +97,10 @@ impl Round {
         let wait_until_open = async {
             loop {
                 tokio::time::sleep(BREAKER_CHECK_INTERVAL).await;
-                let awaits_head = has_permit.load(Relaxed) && round.progress.response_time.lock().is_none();
-                if !awaits_head {
+                let awaits_body = round.progress.response_time.lock().is_some();
+                if awaits_body || !has_permit.load(Relaxed) {
                     let (path, class) = (&round.request.path, round.context.class);
-                    round.state.permits.lock_schedule().record_delayed_read(path, class, Instant::now());
+                    round.state.permits.lock_schedule().record_delayed_read(path, class, awaits_body, Instant::now());
                 }
                 let error = round.state.permits.find_read_error(round.context.class, &round.request);
                 if let Some(error @ ReadError::CircuitOpen { .. }) = error {

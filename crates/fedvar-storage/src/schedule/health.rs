@@ -95,11 +95,11 @@ impl SiteHealth {
         self.slowness.get_slow_latency(Instant::now())
     }
 
-    /// The latest response shows that a site has become slow before the median does.
-    pub fn record_delayed_read(&mut self, class: WorkClass, now: Instant) {
+    /// The latest response shows that a site has become slow before the median does. That explains only a wait for a permit.
+    pub fn record_delayed_read(&mut self, class: WorkClass, awaits_body: bool, now: Instant) {
         if class != WorkClass::Interactive {
             self.delayed_bulk_read_time = Some(now);
-        } else if !self.slowness.is_raised(self.latest_answer.1) {
+        } else if awaits_body || !self.slowness.is_raised(self.latest_answer.1) {
             self.delayed_read_time = Some(now);
         }
     }

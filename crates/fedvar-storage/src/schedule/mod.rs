@@ -295,9 +295,9 @@ impl Schedule {
     }
 
     /// Records a read of `path` that has waited long for a permit or for its body, unless a fault explains that.
-    pub fn record_delayed_read(&mut self, path: &str, class: WorkClass, now: Instant) {
+    pub fn record_delayed_read(&mut self, path: &str, class: WorkClass, awaits_body: bool, now: Instant) {
         if !self.is_failing_object(path, now) {
-            self.health.record_delayed_read(class, now);
+            self.health.record_delayed_read(class, awaits_body, now);
         }
     }
 
@@ -613,7 +613,7 @@ impl Schedule {
         self.breakers.advance_time(state);
         self.health.slowness.record_silence(self.breakers.get_site_silence(state));
         self.health.throughput.update_rates(now);
-        self.health.slowness.record_throughput(self.health.throughput.bytes_per_second, now);
+        self.health.slowness.record_throughput(&self.health.throughput, now);
         self.active_counts_by_duration.retain(|_, count| *count > 0);
         self.idle_connections.close_expired(self.count_free_permits(), now);
     }

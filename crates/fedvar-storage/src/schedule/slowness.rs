@@ -1,6 +1,6 @@
 //! Tells a site that is slow from one whose link the readers themselves fill (journal/site-backlog.md).
 //!
-//! Both have a raised latency. A site that becomes slow is silent for about that long, whereas a full link never is.
+//! Both have a raised latency. A site that becomes slow is silent for about that long, whereas a full link is only after a surge.
 //! Without such a silence, the coordinators send fewer tasks. The site is slow if that lowers its throughput, but
 //! not its latency.
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::throughput::MIN_BYTES_PER_SECOND;
+use super::throughput::{MIN_BYTES_PER_SECOND, Throughput};
 
 /// A latency is raised at this value, or at [`SLOWDOWN_FACTOR`] times the usual one and [`MIN_SLOW_LATENCY`].
 const SLOW_LATENCY: Duration = Duration::from_secs(1);
@@ -45,6 +45,8 @@ pub(super) struct Slowness {
     usual_latency: Option<(Duration, Instant)>,
     /// Since the latency was last normal.
     max_silence: Duration,
+    /// In that time. Its responses can share the link, and all end late.
+    had_surge: bool,
     bytes_per_second: f64,
     trial: Option<Trial>,
 }
@@ -64,13 +66,14 @@ impl Slowness {
         self.max_silence = self.max_silence.max(silence);
     }
 
-    pub fn record_throughput(&mut self, bytes_per_second: f64, now: Instant) {
-        self.bytes_per_second = bytes_per_second;
+    pub fn record_throughput(&mut self, throughput: &Throughput, now: Instant) {
+        self.bytes_per_second = throughput.bytes_per_second;
+        self.had_surge |= throughput.has_surge() && self.usual_latency.is_some_and(|(usual, _)| !self.is_raised(usual));
         if let Some(trial) = &mut self.trial
             && now < trial.end_time.min(trial.start_time + MAX_DRAINING_TIME)
-            && bytes_per_second >= MIN_BYTES_PER_SECOND.max(MIN_THROUGHPUT_SHARE * trial.bytes_per_second)
+            && self.bytes_per_second >= MIN_BYTES_PER_SECOND.max(MIN_THROUGHPUT_SHARE * trial.bytes_per_second)
         {
-            trial.end_time = trial.end_time.max(now + TRIAL_DURATION);
+            trial.end_time = trial.end_time.max(now + trial.median_latency + TRIAL_DURATION);
         }
     }
 
@@ -81,9 +84,10 @@ impl Slowness {
             self.usual_latency = Some((median, now));
         }
         if !self.is_raised(median) && !self.is_raised(latency) {
-            self.max_silence = Duration::ZERO;
+            (self.max_silence, self.had_surge) = (Duration::ZERO, false);
         }
-        if !self.is_raised(median) || median <= SILENCE_FACTOR * self.max_silence {
+        let is_explained = median <= SILENCE_FACTOR * self.max_silence && !self.had_surge && self.trial.is_none();
+        if !self.is_raised(median) || is_explained {
             self.trial = None;
         } else if self.trial.is_none_or(|trial| median > trial.median_latency.mul_f64(GROWTH_FACTOR)) {
             let (start_time, bytes_per_second) =

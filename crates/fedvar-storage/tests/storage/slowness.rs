@@ -8,7 +8,7 @@ use fedvar_storage::{ReadContext, SiteReader, Storage};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
-use crate::model::{Action, ModelSite, build_model_site, start_load, time_read, time_reads};
+use crate::model::{Action, ModelSite, build_model_site, start_load, time_path_read, time_read, time_reads};
 
 fn open_reader(site: ModelSite) -> (Storage, SiteReader) {
     let storage = create_storage(&StorageTuning::default(), site);
@@ -80,6 +80,36 @@ async fn site_is_backlogged_only_while_interactive_reads_wait_for_its_permits_or
     }
 }
 
+/// On a first-in, first-out link, the last heads of a surge are late too.
+#[tokio::test(start_paused = true)]
+async fn one_late_head_does_not_hide_a_wait_for_bodies() {
+    let site = ModelSite::with_latency(30);
+    let (storage, reader) = open_reader(site.clone());
+    time_reads(&reader, 100, 100, 1, INTERACTIVE).await;
+    site.0.lock().faulty_path_action = Some(Action::Respond(Duration::from_secs(1)));
+    site.set_action(Action::StallBody(Duration::from_secs(5)));
+    let _load = start_load(&reader, 1, 1, INTERACTIVE);
+    for _ in 0..4 {
+        time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE).await.unwrap();
+    }
+    assert!(get_condition(&storage).is_backlogged);
+}
+
+/// All responses of the surge share the link, so the site is silent until they end.
+#[tokio::test(start_paused = true)]
+async fn silence_after_a_surge_does_not_make_a_site_slow() {
+    for (read_size, is_slow) in [(100_000, false), (1, true)] {
+        let site = ModelSite::with_latency(30);
+        let (storage, reader) = open_reader(site.clone());
+        time_reads(&reader, 100, 50, 1, INTERACTIVE).await;
+        site.set_action(Action::Respond(Duration::from_secs(2)));
+        let _load = start_load(&reader, 100, read_size, INTERACTIVE);
+        sleep(Duration::from_secs(5)).await;
+        let condition = get_condition(&storage);
+        assert_eq!((condition.is_slow, condition.may_have_link_queue), (is_slow, !is_slow));
+    }
+}
+
 fn get_condition(storage: &Storage) -> SiteCondition {
     storage.list_site_conditions().into_values().next().unwrap()
 }
@@ -142,7 +172,7 @@ async fn site_whose_throughput_falls_with_the_load_is_slow() {
     let sample_conditions = async {
         sleep(Duration::from_secs(6)).await;
         assert!(get_condition(&storage).may_have_link_queue);
-        sleep(Duration::from_secs(7)).await;
+        sleep(Duration::from_secs(8)).await;
         assert_eq!(get_condition(&storage), SiteCondition { is_slow: true, ..SiteCondition::default() });
     };
     let offer_reads = |read_count, rate| time_reads(&reader, read_count, rate, 10_000, INTERACTIVE);
