@@ -71,3 +71,11 @@ hung files and the 503 of a site's move are restored, and pass.
 
 Two restored tests of hung files failed, which was a regression: after two files had hung, three further ones took all of a reader's 12 permits. Two hung objects with three quarters of the permits now count as many, and 10 are
 lost, where the former detectors lost 9. Forbidding the last hedge, or counting two objects with errors as many, each broke another test.
+
+Both tests now have their original form, and pass. A trace showed the tenth permit: the retry that follows an answered probe. Three rules changed:
+
+| Rule | Why not more |
+| --- | --- |
+| No such retry while overdue objects hold half of the permits, unless the fault was the site's | |
+| No hedge then, if fewer than 9 permits are usable | Without that bound, the fourth of eight hung files opened after 10 s in place of 3.5 s, because its hedges are its evidence. |
+| Two hung objects count as many at two thirds of the permits | `healthy_file_is_read_while_hung_files_hold_two_thirds_of_the_permits` shows that a healthy file is still read. |

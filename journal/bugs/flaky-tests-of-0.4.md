@@ -24,6 +24,8 @@ a long warning, and fails at both widths without the fix. Which text changed in 
 and 6 or 7 probes within 1.6 s after it. One run of CI, at a load of 100, had 7 failed reads in all, and waited for 120 s. The inferred cause is that no breaker had opened, so the first response ended the probes.
 After 15 s, one read now suffices, so fewer denials must end the stale data. The test still fails if no probe arrives, which that run's log cannot exclude.
 My first version sent queries to cause the missing reads. A second reader showed that they could fetch the denial themselves, and hide a probe that tells no other reader.
+Another reader has since compared the final form with the first. Its assertions are the same, and it gives the service fewer denials, so it is at least as strict about the stale data.
+It no longer shows that probes come soon. `reader_in_an_outage_finds_a_denial_without_a_further_read` now does, in virtual time: within 2 s, after 1 to 8 failed reads and outages of 0.5 to 20 s.
 
 ## An answer was partial although a reader had stale data
 

@@ -148,6 +148,11 @@ impl Breakers {
         state.get_permit_count().saturating_sub(self.count_unusable_permits(state))
     }
 
+    /// Returns whether overdue objects hold half of the permits.
+    fn is_half_hung(&self, state: ReaderState) -> bool {
+        self.overdue_count >= state.get_permit_count().div_ceil(2).max(MIN_SUSPECT_COUNT)
+    }
+
     /// Returns whether the permits suffice for another request for an object that fails, and for the other objects.
     fn has_spare_permit(&self, state: ReaderState) -> bool {
         self.count_usable_permits(state) > state.get_permit_count().div_ceil(KEPT_SHARE_DIVISOR)
@@ -203,7 +208,7 @@ impl Breakers {
     fn can_retry_object(&self, state: ReaderState) -> bool {
         let failing_objects = self.objects.values().filter(|object| object.fault_time.is_some() && !object.is_isolated);
         let was_site_fault = self.site.get_silence(state.now) > OPENING_DELAY && failing_objects.count() > 1;
-        !self.is_depleted && (was_site_fault || self.count_usable_permits(state) > 1)
+        !self.is_depleted && (was_site_fault || (self.count_usable_permits(state) > 1 && !self.is_half_hung(state)))
     }
 
     /// The request's permit is withheld until `release_time`, or is free.
@@ -280,7 +285,7 @@ impl Breakers {
         (self.objects, self.overdue_count) = (objects, overdue_count);
         self.is_depleted = match isolated_count {
             MIN_SUSPECT_COUNT.. => 2 * self.count_usable_permits(state) <= state.get_permit_count(),
-            2 => 4 * overdue_count >= 3 * state.get_permit_count(),
+            2 => 3 * overdue_count >= 2 * state.get_permit_count(),
             _ => false,
         };
         // All readers see the start of a fault at about the same time, so their turns interleave.
@@ -314,7 +319,9 @@ impl Breakers {
         let is_below_limit = |(breaker, limits): (&Breaker, Limits)| {
             breaker.count_held_permits() < breaker.compute_max_request_count(state.get_permit_count(), true, limits.now)
         };
-        !self.is_failing_object(path, state) && self.list_breakers(path, state).all(is_below_limit)
+        // Hedges also show a hang sooner, which is worth a third of the remaining permits.
+        let lacks_permits = self.is_half_hung(state) && self.count_usable_permits(state) < 3 * MIN_SUSPECT_COUNT;
+        !lacks_permits && !self.is_failing_object(path, state) && self.list_breakers(path, state).all(is_below_limit)
     }
 
     /// Returns whether a request for `path` would probably lose its permit.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fedvar_protocol::tuning::StorageTuning;
 use fedvar_storage::{ReadError, SiteReader};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
 use crate::model::{Action, ModelSite, build_model_site, time_path_read, time_read, time_reads};
@@ -157,5 +157,25 @@ async fn archived_object_and_changed_azure_blob_fail_after_one_request_and_name_
         let site = ModelSite::new(move || Action::SendAndClose(response, Duration::ZERO));
         let error = time_read(site.open_reader(10, &StorageTuning::default()), 1, INTERACTIVE).await.unwrap_err();
         assert!(error.to_string().contains(expected_text) && site.get_request_count() == 1, "{error}");
+    }
+}
+
+/// Stale data answers without a read, so only a probe can find the denial that ends its use.
+#[tokio::test(start_paused = true)]
+async fn reader_in_an_outage_finds_a_denial_without_a_further_read() {
+    let respond = |status| Action::FailAtGateway { status, latency: Duration::ZERO, duration: Duration::ZERO };
+    for (read_count, outage_ms) in [1, 2, 8].into_iter().flat_map(|count| [500, 2000, 20_000].map(|ms| (count, ms))) {
+        let site = ModelSite::with_latency(10);
+        let storage = create_storage(&StorageTuning::default(), site.clone());
+        let reader = grant_permits(&storage, &build_model_site(40), 12, Duration::from_secs(3600));
+        time_read(reader.clone(), 1, INTERACTIVE).await.unwrap();
+        site.set_action(respond(503));
+        let reads = join_all((0..read_count).map(|_| time_read(reader.clone(), 1, INTERACTIVE)));
+        let _ = tokio::join!(timeout(Duration::from_millis(outage_ms), reads), sleep(Duration::from_millis(outage_ms)));
+        let case = format!("{read_count} reads, {outage_ms} ms");
+        assert!(storage.list_site_conditions()["site"].is_in_outage, "{case}");
+        site.set_action(respond(403));
+        sleep(Duration::from_secs(2)).await;
+        assert!(storage.list_site_conditions()["site"].denial_age.is_some(), "{case}");
     }
 }

@@ -338,24 +338,29 @@ fn count_open_requests(storage: &Storage) -> u32 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn read_gets_at_most_one_hedge_while_hung_files_hold_half_of_the_permits() {
+async fn no_read_is_hedged_while_hung_files_hold_half_of_the_permits() {
     let (_site, storage, reader) = open_reader_with_two_hung_files(3).await;
-    let open_count = count_open_requests(&storage);
-    assert!((6..8).contains(&open_count), "{open_count}");
+    assert_eq!(count_open_requests(&storage), 6);
     tokio::spawn(time_path_read(reader, "faulty2".into(), 1, INTERACTIVE));
     sleep(SECOND / 2).await;
-    assert!(count_open_requests(&storage) <= open_count + 2);
+    assert_eq!(count_open_requests(&storage), 7);
 }
 
 #[tokio::test(start_paused = true)]
-async fn further_hung_files_get_one_of_the_last_quarter_of_the_permits() {
+async fn answered_probe_does_not_free_the_last_quarter_of_the_permits_beside_three_hung_files() {
     let (_site, storage, reader) = open_reader_with_two_hung_files(4).await;
+    assert_eq!(count_open_requests(&storage), 8);
     for index in 2..5 {
         tokio::spawn(time_path_read(reader.clone(), format!("faulty{index}"), 1, INTERACTIVE));
         sleep(SECOND / 10).await;
     }
-    // Three quarters, and the one request that shows whether another file answers.
-    assert_eq!(count_open_requests(&storage), 10);
+    assert_eq!(count_open_requests(&storage), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn healthy_file_is_read_while_hung_files_hold_two_thirds_of_the_permits() {
+    let (_site, _storage, reader) = open_reader_with_two_hung_files(4).await;
+    assert!(*time_reads(&reader, 1000, 20, 1, INTERACTIVE).await.last().unwrap() < SECOND);
 }
 
 #[tokio::test(start_paused = true)]
