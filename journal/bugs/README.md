@@ -89,6 +89,10 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [calls-123-witness-beyond-the-blocks](calls-123-witness-beyond-the-blocks.md): Two regressions that `feature_pairs` found before the release
 - [calls-124-miss-in-a-run](calls-124-miss-in-a-run.md): A miss inside one person's long run of SNVs is inconclusive
 - [calls-125-uncounted-alignments](calls-125-uncounted-alignments.md): A miss in a variable repeat still took seconds
+- [calls-126-haploid-copy-number](calls-126-haploid-copy-number.md): A one-copy deletion of gCNV was biallelic
+- [calls-127-two-lines-of-one-variant](calls-127-two-lines-of-one-variant.md): Two lines of one variant are one allele (open in part)
+- [calls-128-lost-data-age](calls-128-lost-data-age.md): A stale site was missing from `stale_sites`
+- [calls-129-indel-across-the-boundary-of-y](calls-129-indel-across-the-boundary-of-y.md): An indel across the end of PAR1 on Y was absent
 - [clients-101-page-drops-conditions](clients-101-page-drops-conditions.md): The page dropped "Two alleles or more" and showed "Present"
 - [clients-102-repeated-option](clients-102-repeated-option.md): A repeated file option kept only its last value
 - [clients-103-split-waiting-list](clients-103-split-waiting-list.md): The ID of an interrupted split list had only its first part

@@ -160,3 +160,15 @@ def test_exported_group_does_not_repeat_the_quality_counts_of_its_variant(federa
     output = federation.run_command("query", "count", "chr1:100:A:G", "--group-by=status", "--format=tsv").stdout
     rows = csv.DictReader((line for line in output.splitlines() if not line.startswith("#")), delimiter="\t")
     assert [[row[name] for name in QUALITY_FIELDS] for row in rows] == [["1", "1"], ["", ""], ["", ""]]
+
+
+@pytest.mark.parametrize("assay", ["merged", "sequenced"])
+def test_low_quality_carrier_is_missing_with_any_assay(federation, assay):
+    calls = " ".join(["0/1:30"] * 2 + ["0/1:7"] * 6 + ["0/0:30"] * 2)
+    name = federation.write_vcf(
+        "cohort", " ".join("ABCDEFGHIJ"), [f"chr1 100 . A G . PASS . GT:DP {calls}"], HEADER_LINES
+    )
+    for source in write_sources(federation, [name]):
+        federation.add_dataset(*source, "--replace", "--assay", assay)
+        result = federation.get_result(variant="chr1:100:A:G", calls="high_quality")
+        assert [result[name] for name in ("missing_sample_count", "carrier_frequency")] == [6, 0.5], source

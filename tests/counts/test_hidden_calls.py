@@ -1,6 +1,5 @@
 """A miss under `pass_only` or `calls` is absent only if it is absent without them."""
 
-import pytest
 from support.hot_blocks import repeat_until_hot
 from support.simple_gene import (
     HEADER_LINES,
@@ -10,10 +9,9 @@ from support.simple_gene import (
     format_record,
     format_variant,
     get_verdict,
-    list_people,
     register_gene,
 )
-from support.sources import register_source, write_sources
+from support.sources import register_source
 
 OPTION_SETS = [{"pass_only": True}, {"calls": "high_quality"}, {"pass_only": True, "calls": "high_quality"}]
 REFERENCE_OPTIONS = ("--reference", "reference.fa")
@@ -98,13 +96,3 @@ def test_summary_of_a_file_keeps_a_call_of_two_lines(federation):
         result = federation.get_result(variant="chr1:5000:CA:C", calls="high_quality")
         fields = ("verdict_reasons", "low_quality_carrier_count", "called_sample_count")
         assert [result[name] for name in fields] == [["filtered"], 1, 2], source
-
-
-@pytest.mark.parametrize("assay", ["merged", "sequenced"])
-def test_low_quality_carrier_is_missing_with_any_assay(federation, assay):
-    calls = " ".join(["0/1:30"] * 2 + ["0/1:7"] * 6 + ["0/0:30"] * 2)
-    name = federation.write_vcf("cohort", list_people(10), [format_visible((100, "A", "G"), calls)], HEADER_LINES)
-    for source in write_sources(federation, [name]):
-        federation.add_dataset(*source, "--replace", "--assay", assay)
-        result = federation.get_result(variant="chr1:100:A:G", calls="high_quality")
-        assert [result[name] for name in ("missing_sample_count", "carrier_frequency")] == [6, 0.5], source

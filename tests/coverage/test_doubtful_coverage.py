@@ -198,3 +198,22 @@ def test_call_on_x_counts_beside_an_uncalled_block_on_y(federation):
         result = federation.get_result(variant="chrX:50000:A:G")
         assert (result["verdict"], result["called_sample_count"]) == ("absent", 1), source
     (federation.directory / "reference.fa").unlink()
+
+
+@pytest.mark.parametrize("has_reference", [False, True])
+def test_indel_across_a_pseudoautosomal_boundary_has_the_counts_of_its_row(federation, has_reference):
+    if has_reference:
+        register_reference(
+            federation, {"chrX": "A" * 2_781_479 + "C" * 1000, "chrY": "N" * 2_781_479 + "GT" + "C" * 200_000}
+        )
+    deletion = "chrY 2781478 . AAGT A . PASS . GT 0/1"
+    records_by_person = {"A": [deletion], "B": ["chrY 2900000 . C G . PASS . GT 1/1"], "C": []}
+    names = [
+        federation.write_vcf(name, name, ["chrX 100000 . A G . PASS . GT 0/1", *records])
+        for name, records in records_by_person.items()
+    ]
+    federation.add_dataset(*names)
+    result = federation.get_result(variant="chrY:2781478:AAGT:A")
+    [row] = federation.get_result(kind="records", region="chrY:2781480-2781500")["records"]
+    names = ("carrier_count", "sample_count", "missing_sample_count", "unlisted_sample_count")
+    assert [result[name] for name in names] == [row[name] for name in names] == [1, 2, 0, 1]

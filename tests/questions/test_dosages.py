@@ -1,5 +1,7 @@
 """`min_dosage` together with `people` and with half calls."""
 
+import pytest
+from support.known_bugs import check_promise
 from support.simple_gene import HEADER_LINES, create_snv, format_record, get_verdict, list_people, register_gene
 
 TWO_ALLELES = {"gene": "GENE1", "feature": "cds", "min_dosage": 2}
@@ -53,3 +55,12 @@ def test_haploid_call_with_a_copy_number_is_diploid_on_an_autosome(federation):
         rows = federation.get_result(kind="records", region=f"{contig}:6000-7000")["records"]
         assert [[row[name] for name in names] for row in rows] == expected
     assert federation.get_result(region="chr1:6000-7000", min_dosage=2)["carrier_count"] == 1
+
+
+@pytest.mark.known_bug("calls-127", "two lines that normalize to one variant are one allele, also on one haplotype")
+def test_two_deletions_of_one_unit_may_be_a_deletion_of_two(federation):
+    register_gene(federation, replacements=[(5000, "T" + "CAG" * 6 + "T")])
+    records = [format_record(variant, "0|1:1", keys="GT:PS") for variant in ((5000, "TCAG", "T"), (5009, "GCAG", "G"))]
+    federation.add_dataset(federation.write_vcf("person", "P", records))
+    verdict = get_verdict(federation, variant="chr1:5000:TCAGCAG:T")
+    check_promise(verdict != "absent", verdict)

@@ -33,10 +33,17 @@ class RandomCohorts:
         register_assembly(federation, self.sequence)
         offsets = [*range(-400, 400, 40), *range(2000, 30_000, 3000)]
         self.variants = [variant for edge in EDGES for offset in offsets for variant in self.draw_locus(edge + offset)]
-        statuses = ["affected", "affected", "control", "", "affected", ""]
-        rows = [f"{name} {['male', 'female'][index % 2]} {statuses[index]}" for index, name in enumerate(PEOPLE)]
-        federation.write_table("sheet.tsv", "sample sex status", *rows)
+        self.sources = {}
+        self.write_sheet("sheet.tsv", [])
         self.files = {"genomes": [*map(self.write_gvcf, PEOPLE), self.write_deletions()], "joint": [self.write_joint()]}
+
+    def write_sheet(self, sheet_name, withdrawn_names):
+        statuses = ["affected", "affected", "control", "", "affected", ""]
+        rows = [
+            f"{name} {['male', 'female'][index % 2]} {statuses[index]} {'yes' if name in withdrawn_names else 'no'}"
+            for index, name in enumerate(PEOPLE)
+        ]
+        self.federation.write_table(sheet_name, "sample sex status withdrawn", *rows)
 
     def draw_locus(self, position):
         """Returns an SNV, a deletion, or two adjacent SNVs."""
@@ -101,6 +108,13 @@ class RandomCohorts:
                 source = ["--summary", dataset_id]
             options = [*SHEET_OPTIONS, f"--assembly={ASSEMBLY}", "--replace"]
             self.federation.add_dataset(*source, *options, dataset_id=dataset_id)
+            self.sources[dataset_id] = source
+
+    def withdraw_people(self, dataset_id, names):
+        """Registers the same files or summary with a new sheet."""
+        self.write_sheet(f"{dataset_id}.tsv", names)
+        options = [f"--samples={dataset_id}.tsv", *SHEET_OPTIONS[1:], f"--assembly={ASSEMBLY}", "--replace"]
+        self.federation.add_dataset(*self.sources[dataset_id], *options, dataset_id=dataset_id)
 
     def draw_request(self):
         """Returns a query of one or both datasets, without further options."""

@@ -19,7 +19,7 @@ pub(super) enum Replacement {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Edit {
     pub start: u64,
-    base_count: u64,
+    pub base_count: u64,
     /// The replaced bases, or empty if the spelling omits them.
     stated_bases: CompactString,
     replacement: Replacement,

@@ -92,6 +92,11 @@ impl<'a> VariantText<'a> {
         self.edit.start
     }
 
+    /// Returns the last base of REF as it is written, or else the start.
+    pub fn get_end(&self) -> u64 {
+        self.edit.start + self.edit.base_count.saturating_sub(1)
+    }
+
     pub fn move_to(mut self, contig: &'a str, start: u64) -> Self {
         if let Some(other_edit) = &mut self.other_edit {
             other_edit.start = other_edit.start + start - self.edit.start;

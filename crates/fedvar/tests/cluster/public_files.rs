@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::haplotype::{Allele, CarriedAllele, CompositeSearch, Owner, Target};
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::possible_interval::MAX_OPEN_LENGTH;
 use fedvar_genome::variant::Variant;
@@ -117,7 +118,9 @@ async fn count_verdicts(
         let key = (position, "A".into(), "C".into(), position);
         let has_hit = variants.get(&key).is_some_and(ScannedVariant::exists);
         let mut reasons = list_reasons(contig, &key, variants, coverage);
-        add_long_run_reason(&mut reasons, entry, variants, (position, position));
+        if !has_hit && !reasons.contains(&"related_variants") && has_long_run(&key, variants) {
+            reasons.push("related_variants");
+        }
         assert_verdict(entry, has_hit, reasons);
         let outcome = entry["verdict_reasons"][0].as_str().or(entry["verdict"].as_str()).unwrap();
         *counts.entry(outcome.to_owned()).or_default() += 1;
@@ -163,21 +166,34 @@ fn list_reasons(
         .collect()
 }
 
-/// A run of over eight variants can be related without being listed. The scan only checks that so many are near.
-fn add_long_run_reason(
-    reasons: &mut Vec<&str>,
-    result: &Value,
-    variants: &BTreeMap<VariantKey, ScannedVariant>,
-    (first, last): (u64, u64),
-) {
-    let is_unlisted =
-        result["verdict_reasons"].as_array().is_some_and(|names| names.contains(&json!("related_variants")))
-            && result["related_variants"][0].is_null();
-    let is_near = |key: &VariantKey| key.0 <= last.saturating_add(100) && key.3 + 100 >= first;
-    let count_nearby_variants = || variants.iter().filter(|(key, variant)| is_near(key) && variant.exists()).count();
-    if is_unlisted && !reasons.contains(&"related_variants") && count_nearby_variants() > 8 {
-        reasons.push("related_variants");
+/// Returns whether somebody has a run of over eight variants that can be related to `key`. No naive model equals the
+/// graph that decides that, so this uses the service's own search.
+fn has_long_run(key: &VariantKey, variants: &BTreeMap<VariantKey, ScannedVariant>) -> bool {
+    let create_variant = |key: &VariantKey| Variant {
+        position: key.0,
+        reference: (&key.1).into(),
+        alternate: (&key.2).into(),
+        end: key.3,
+    };
+    let query = create_variant(key);
+    let neighborhood = VariantMatcher::new(&ContigKey::new("1"), &query, None, None).get_neighborhood();
+    let (mut alleles, mut members_by_person) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (key, variant) in
+        variants.iter().filter(|(key, _)| !is_structural(key) && create_variant(key).span().overlaps(neighborhood))
+    {
+        let Some(allele) = Allele::new(&create_variant(key), None) else { continue };
+        for person in variant.iter_carriers() {
+            members_by_person
+                .entry(person)
+                .or_default()
+                .push(CarriedAllele { allele_index: alleles.len(), phase: None });
+        }
+        alleles.push(allele);
     }
+    let query = Allele::new(&query, None).unwrap();
+    let mut search = CompositeSearch::new(Target::Variant(&query), &alleles, None);
+    members_by_person.into_values().for_each(|members| drop(search.find_related_alleles(members, Owner::Person)));
+    search.has_reached_bound()
 }
 
 fn assert_verdict(result: &Value, has_hit: bool, mut reasons: Vec<&str>) {
@@ -253,8 +269,9 @@ async fn check_contig(
             let is_open = key.2.starts_with('<') && !key.2.starts_with("<INS") && key.3 < key.0 + key.1.len() as u64;
             is_open && variant.exists() && key.0 <= bounds.1 && key.0 + MAX_OPEN_LENGTH >= bounds.0
         });
-        let is_possible = (coverage.has_possible_interval(contig, bounds) || field == "region" && has_open_allele)
-            && result["verdict_reasons"] == json!(["related_variants"]);
+        let is_possible = coverage.has_possible_interval(contig, bounds)
+            && result["verdict_reasons"] == json!(["related_variants"])
+            || field == "region" && has_open_allele;
         assert_verdict(&result, expected[0] == true, if is_possible { vec!["related_variants"] } else { reasons });
     };
     let list_region_reasons = |first, last| {

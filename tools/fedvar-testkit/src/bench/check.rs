@@ -110,6 +110,7 @@ impl<'a> Checker<'a> {
         check_field!(document.sites.len(), self.site_ids.len());
         let absence_support = list_absence_support(oracle, query, carriers);
         let has_possible_match = super::question::find_possibly_rare_sites(oracle, query);
+        let has_rare_pair = super::question::find_sites_with_rare_pairs(oracle, query);
         let check_site = |site: &api::SiteResult| {
             let site_index = self.find_site(&site.id)?;
             let datasets = self.model.datasets.iter().filter(|dataset| dataset.site_index == site_index);
@@ -120,9 +121,9 @@ impl<'a> Checker<'a> {
                 return Ok(());
             }
             check_field!(site.state, SiteState::Complete);
-            // The model does not tell which datasets' uncovered people make such a variant rare.
-            let support =
-                absence_support[site_index].filter(|_| !has_possible_match[site_index] || site.exists.is_some());
+            let support = absence_support[site_index].filter(|_| !has_possible_match[site_index]);
+            // The model does not tell whether such a pair is on one haplotype, and one composite.
+            let support = support.filter(|_| !has_rare_pair[site_index] || site.exists.is_some());
             check_site_answer(query, site, carrier_counts[site_index], support)
         };
         document.sites.iter().try_for_each(|site| check_site(site).with_context(|| site.id.clone()))

@@ -11,6 +11,7 @@ use super::check::{check_equal, check_field, check_variant};
 use super::workload::{Origin, Query, Target, Workload};
 use crate::model::Model;
 use crate::model::genome::Gene;
+use crate::oracle::composites::MAX_CLUSTER_GAP;
 use crate::oracle::{Counts, GROUP_COLUMNS, Oracle};
 
 pub(super) const MAX_CARRIER_FREQUENCY: f64 = 0.01;
@@ -112,7 +113,8 @@ pub(super) fn is_rare(counts: &Counts) -> bool {
     counts.compute_carrier_frequency() <= Some(MAX_CARRIER_FREQUENCY)
 }
 
-/// Returns by site whether somebody carries a variant of a burden that is rare only with all other people as reference.
+/// Returns by site whether somebody carries a variant of a burden that is rare only with the uncovered and the missing
+/// people of its carriers' datasets as reference.
 pub(super) fn find_possibly_rare_sites(oracle: &Oracle, query: &Query) -> Vec<bool> {
     let Origin::Question(question @ Question::Burden(_)) = query.origin else {
         return vec![false; oracle.model.options.site_count];
@@ -120,10 +122,45 @@ pub(super) fn find_possibly_rare_sites(oracle: &Oracle, query: &Query) -> Vec<bo
     let (contig_index, intervals) = question.get_intervals(oracle.model, &query.target);
     let max_carrier_count = (MAX_CARRIER_FREQUENCY * f64::from(oracle.model.person_count)) as u64;
     let rows = intervals.iter().flat_map(|&interval| oracle.iter_rows(contig_index, interval));
-    let rows = rows.filter(|row| !is_rare(&row.counts) && row.counts.carrier_count <= max_carrier_count);
+    let rows = rows.filter(|row| {
+        !is_rare(&row.counts) && row.counts.carrier_count - row.counts.off_target_carrier_count <= max_carrier_count
+    });
+    let rows = rows.filter(|row| {
+        let unlisted_sample_count =
+            row.counts.unlisted_sample_count + oracle.count_unexamined_people(contig_index, &row.to_variant());
+        is_rare(&Counts { unlisted_sample_count, ..row.counts })
+    });
     let variants = rows.map(|row| row.to_variant()).sorted().dedup().collect_vec();
     let carrier_counts = oracle.count_carriers_by_site(&oracle.count_variants(contig_index, &variants).carriers);
     carrier_counts.into_iter().map(|carrier_count| carrier_count > 0).collect()
+}
+
+/// Returns by site whether somebody carries two common variants of a burden that can be adjacent, and that few people of
+/// their dataset carry together. Their composite can be rare.
+pub(super) fn find_sites_with_rare_pairs(oracle: &Oracle, query: &Query) -> Vec<bool> {
+    let mut has_pair = vec![false; oracle.model.options.site_count];
+    let Origin::Question(question @ Question::Burden(_)) = query.origin else { return has_pair };
+    let (contig_index, intervals) = question.get_intervals(oracle.model, &query.target);
+    let max_carrier_count = (MAX_CARRIER_FREQUENCY * f64::from(oracle.model.person_count)) as u64;
+    let rows =
+        intervals.iter().flat_map(|interval| oracle.iter_rows(contig_index, interval.extend_left(2).extend_right(2)));
+    let variants = rows.filter(|row| !is_rare(&row.counts)).map(|row| row.to_variant()).sorted().dedup().collect_vec();
+    for (index, left) in variants.iter().enumerate() {
+        for right in variants[index + 1..].iter().take_while(|right| right.position <= left.end + MAX_CLUSTER_GAP) {
+            // An indel can move in its repeat.
+            let has_indel = [left, right].iter().any(|variant| variant.reference.len() != variant.alternate.len());
+            if has_indel || right.position <= left.end + 2 {
+                let [mut carriers, other_carriers] =
+                    [left, right].map(|variant| oracle.look_up_variant(contig_index, variant).1);
+                carriers.intersect_with(&other_carriers);
+                for dataset in &oracle.model.datasets {
+                    let carrier_count = carriers.count_ones(dataset.people.start as usize..dataset.people.end as usize);
+                    has_pair[dataset.site_index] |= (1..=max_carrier_count).contains(&(carrier_count as u64));
+                }
+            }
+        }
+    }
+    has_pair
 }
 
 fn check_burden(

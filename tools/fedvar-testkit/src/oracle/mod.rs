@@ -179,6 +179,37 @@ impl<'a> Oracle<'a> {
         Some((locus, locus.build_variants().iter().position(is_queried)?))
     }
 
+    /// Returns the people who are neither called nor unlisted for `variant`, in the datasets with a carrier on target.
+    pub fn count_unexamined_people(&self, contig_index: usize, variant: &Variant) -> u64 {
+        let (bases, mut counts_by_index) =
+            (self.list_affected_bases(contig_index, variant), std::collections::BTreeMap::new());
+        if let Some((locus, alternate_index)) = self.find_allele(contig_index, variant) {
+            self.visit_listings(&locus, alternate_index, |dataset, record| {
+                let (counts, listing) =
+                    (counts_by_index.entry(dataset.index).or_default(), Some((record, alternate_index as u8 + 1)));
+                self.add_dataset(counts, contig_index, &bases, variant, dataset, listing);
+            });
+        }
+        // Consecutive datasets of the model with one ID are registered as one.
+        let count_people = |datasets: &[Dataset]| {
+            let list_counts = || datasets.iter().filter_map(|dataset| counts_by_index.get(&dataset.index));
+            if !list_counts().any(|counts: &Counts| counts.carrier_count > counts.off_target_carrier_count) {
+                return 0;
+            }
+            let count_own_people = |dataset: &Dataset| {
+                let counts = counts_by_index.get(&dataset.index).copied().unwrap_or_else(|| {
+                    let mut counts = Counts::default();
+                    self.add_dataset(&mut counts, contig_index, &bases, variant, dataset, None);
+                    counts
+                });
+                let people = dataset.people.clone().filter(|&person| !self.excluded_people.contains(person as usize));
+                people.count() as u64 - counts.called_sample_count - counts.unlisted_sample_count
+            };
+            datasets.iter().map(count_own_people).sum()
+        };
+        self.model.datasets.chunk_by(|left, right| left.id == right.id).map(count_people).sum()
+    }
+
     /// Totals the distinct, normalized `variants`.
     pub fn count_variants(&self, contig_index: usize, variants: &[Variant]) -> RegionTotals {
         self.total_alleles(variants.iter().filter_map(|variant| self.find_allele(contig_index, variant)))

@@ -108,13 +108,25 @@ impl Model {
 
     /// Returns whether one of `people` has genotypes at half of the bases of `variant` that their files cover.
     fn has_span_witness(&self, people: &[u32], variant: &Variant) -> bool {
+        // A person's state changes only at an edge of a record, of its affected bases, of a target or of a gap.
+        let records = self.files.iter().flat_map(|file| &file.records);
+        let spans = records.flat_map(|record| {
+            let bases = record.variants.iter().map(|(_, variant)| get_affected_bases(variant));
+            bases.chain([record.span])
+        });
+        let targets = self.target_sets.iter().chain(&self.dataset_targets).flatten().chain(&self.gaps);
+        let edges = spans.chain(targets.copied()).flat_map(|span| [span.start, span.end.saturating_add(1)]);
+        let mut starts = Vec::from_iter(edges.filter(|edge| (variant.position..=variant.end).contains(edge)));
+        starts.extend([variant.position, variant.end + 1]);
+        starts.sort_unstable();
+        starts.dedup();
         people.iter().any(|&person| {
             let (mut called_count, mut covered_count) = (0, 0);
-            for position in variant.position..=variant.end {
+            for (&position, &next_position) in starts.iter().zip(&starts[1..]) {
                 let probe = Variant { position, end: position, ..variant.clone() };
                 let (counts, is_covered) = self.count_person(person, &probe, &|_| false);
-                called_count += u64::from(counts.has_genotypes());
-                covered_count += u64::from(is_covered);
+                called_count += (next_position - position) * u64::from(counts.has_genotypes());
+                covered_count += (next_position - position) * u64::from(is_covered);
             }
             covered_count > 0 && 2 * called_count >= covered_count
         })

@@ -28,7 +28,9 @@ fn move_lifted_to_x(
     reference: &Reference,
 ) -> Result<(ContigKey, Variant), LiftError> {
     let mut regions = list_pseudoautosomal_regions(&assembly.id, &key);
-    let Some(base) = regions.find_map(|region| region.move_to_x(Interval::new(variant.position, variant.position)))
+    let reference_span = Interval::new(variant.position, variant.position + variant.reference.len().max(1) as u64 - 1);
+    let Some(base) =
+        regions.find_map(|region| region.move_to_x(reference_span).filter(|_| region.on_y.contains(reference_span)))
     else {
         return Ok((key, variant));
     };

@@ -141,7 +141,9 @@ impl TargetResolver<'_> {
 
     pub(super) fn resolve_genomic_variant(&self, mut text: VariantText<'_>) -> Result<ResolvedVariant, QueryError> {
         // References usually mask Y's pseudoautosomal regions, so the variant moves before it is normalized.
-        if let Some(position) = self.move_to_x(&self.resolve_key(text.contig)?, text.get_start()) {
+        // A record whose REF leaves such a region stays on Y.
+        let key = self.resolve_key(text.contig)?;
+        if let Some(position) = self.move_to_x(&key, text.get_end()).and(self.move_to_x(&key, text.get_start())) {
             text = text.move_to("X", position);
         }
         let contig = self.resolve_contig(text.contig)?;
