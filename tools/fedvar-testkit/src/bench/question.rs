@@ -11,6 +11,7 @@ use super::check::{check_equal, check_field, check_variant};
 use super::workload::{Origin, Query, Target, Workload};
 use crate::model::Model;
 use crate::model::genome::Gene;
+use crate::oracle::alignment::Edit;
 use crate::oracle::composites::MAX_CLUSTER_GAP;
 use crate::oracle::{Counts, GROUP_COLUMNS, Oracle};
 
@@ -144,10 +145,16 @@ pub(super) fn find_sites_with_rare_pairs(oracle: &Oracle, query: &Query) -> Vec<
     let max_carrier_count = (MAX_CARRIER_FREQUENCY * f64::from(oracle.model.person_count)) as u64;
     let rows =
         intervals.iter().flat_map(|interval| oracle.iter_rows(contig_index, interval.extend_left(2).extend_right(2)));
-    let variants = rows.filter(|row| !is_rare(&row.counts)).map(|row| row.to_variant()).sorted().dedup().collect_vec();
+    let variants = rows
+        .filter(|row| !is_rare(&row.counts) && !row.alternate.starts_with('<'))
+        .map(|row| row.to_variant())
+        .sorted()
+        .dedup()
+        .collect_vec();
     for (index, left) in variants.iter().enumerate() {
-        for right in variants[index + 1..].iter().take_while(|right| right.position <= left.end + MAX_CLUSTER_GAP) {
-            // An indel can move in its repeat.
+        // An indel can move in its repeat.
+        let end = Edit::from_variant(left).shift_fully(&oracle.model.contigs[contig_index], true).get_end();
+        for right in variants[index + 1..].iter().take_while(|right| right.position <= end + MAX_CLUSTER_GAP) {
             let has_indel = [left, right].iter().any(|variant| variant.reference.len() != variant.alternate.len());
             if has_indel || right.position <= left.end + 2 {
                 let [mut carriers, other_carriers] =
