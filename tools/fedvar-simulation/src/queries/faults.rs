@@ -37,6 +37,8 @@ pub struct Faults {
     recovering_indexes: Vec<usize>,
     /// A coordinator, and the name and content of its file that is not repaired yet. It counts as a lost disk.
     damaged_file: Option<(usize, String, Vec<u8>)>,
+    /// The only coordinator that can lose both copies of its state.
+    checkpoint_damage_index: Option<usize>,
 }
 
 impl Faults {
@@ -58,6 +60,7 @@ impl Faults {
             disk_copies,
             recovering_indexes: Vec::new(),
             damaged_file: None,
+            checkpoint_damage_index: None,
         }
     }
 
@@ -227,6 +230,14 @@ impl Faults {
             24 => {
                 disk.set_hung(true);
                 ("hung disks", vec![Repair::ResetDisk(disk)])
+            }
+            26 if self.checkpoint_damage_index.is_none_or(|other| other == index) => {
+                // Its log is intact, so it does not count as a lost disk, and another disk can be lost beside it.
+                self.checkpoint_damage_index = Some(index);
+                for store in ["state", "checkpoint"] {
+                    disk.ledger.damage_value(store, Table::Catalog, |count| self.random.random_range(0..count));
+                }
+                ("damaged states and checkpoints", Vec::new())
             }
             25..27 => {
                 // Any number of states can be damaged at once.
