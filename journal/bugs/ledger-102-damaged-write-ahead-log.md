@@ -14,9 +14,16 @@ That was called unfixable without a second sync for each query. It is not: each 
 
 A disk that was copied while its coordinator ran looks intact, so damage at the other holder also gave 404. If any holder is damaged when the others have restarted, unknown IDs up to that time now give 410.
 
+Two false gaps in the audit log followed:
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| The simulation: `removals`, seed 3200797 | A process whose first attempt to create its progress file failed became a holder without one, and counted as a lost disk after its next restart. The first design had that fault too. | It retries, and registers only then, or after 10 s. |
+| A tester, after a power loss of 0.4 and an upgrade | The new reader took any invalid byte in a file of 0.4 for damage. | The earlier rule and its tests are back for those files. |
+
 **What remains.** The idempotency key of a lost query counts as new, as after a recovery. Beside a copy of a running coordinator, the audit log has no gap for the lost record:
 those disks equal the ones after one lost disk and a crash, where nothing is missing.
 
 **Cost.** The log writes each byte twice, and at least 32 KiB for each file. A new file (every 4 s) takes two more syncs, and so does a removal. The gap is also recorded if the damage hit nothing that was still uncommitted.
 
-**Tests.** `wal_damage.rs`, the unit tests of `entry.rs`, and the simulation's fault "damaged write-ahead logs".
+**Tests.** `wal_damage.rs`, the unit tests of `entry.rs` and `former_files.rs`, and the simulation's fault "damaged write-ahead logs".

@@ -12,5 +12,6 @@ so both clusters acknowledge writes. The manual says that such a `replace` is re
 **What remains.** The list of a member that is down is not known.
 
 **Cost.** A `replace` stops between its two steps if the members have not restarted since an earlier one. If the old voter is down, the restart needs `declare-lost`, and the cluster does not serve until then.
+A tester met that after following the manual, which only said to edit the files. It now says to restart the coordinators too.
 
 **Test.** `removal_is_refused_if_the_configured_peers_would_be_a_minority`.

@@ -109,8 +109,8 @@ impl ChangeMember {
                     let list = Vec::from_iter(voters).join(",");
                     return Err(refuse(format!(
                         "without {address}, the --peers of coordinator {member} would list a minority of the voters; \
-                         restart it with --peers {list} first, and then run `fedvar admin coordinator declare-lost \
-                         {address}` if that one is down"
+                         restart it with --peers {list} first. If {address} is down, the cluster may not serve from that \
+                         restart until you run `fedvar admin coordinator declare-lost {address}`"
                     )));
                 }
                 if node_id == session.identity.node_id {

@@ -11,7 +11,7 @@ use fedvar_ledger::manifest::{BitSet, WalEpochId, WalState};
 use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::entry::{BLOCK_SIZE, create_filler, encode_entry};
@@ -32,6 +32,7 @@ const MAX_GROUP_SIZE: usize = 64;
 /// Bounds the memory while the disk hangs.
 const MAX_QUEUED_SIZE: usize = 256 << 20;
 const PROGRESS_FILE_TIMEOUT: Duration = Duration::from_secs(10);
+const PROGRESS_FILE_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 type Write = (Arc<Batch>, (oneshot::Sender<LedgerResult<()>>, OwnedSemaphorePermit));
 
@@ -53,8 +54,8 @@ pub(crate) struct WalFiles {
     contents: Mutex<BTreeMap<String, (WalEpochId, Content)>>,
     progress_file: Arc<ProgressFile>,
     former_progress_files: Mutex<BTreeMap<ExecutorId, Arc<FormerFile>>>,
-    /// Cancelled after the first attempt to create the progress file.
-    has_started: CancellationToken,
+    /// Cancelled once the progress file is durable.
+    has_progress_file: CancellationToken,
     /// One for each byte of the batches that are not synced yet.
     queue_permits: Arc<Semaphore>,
     sender: mpsc::UnboundedSender<Write>,
@@ -85,16 +86,16 @@ impl WalFiles {
             contents: Mutex::new(sizes.iter().filter_map(describe_file).collect()),
             progress_file: Default::default(),
             former_progress_files: Mutex::new(sizes.iter().filter_map(describe_progress_file).collect()),
-            has_started: Default::default(),
+            has_progress_file: Default::default(),
             queue_permits: Semaphore::new(MAX_QUEUED_SIZE).into(),
             sender,
             receiver: receiver.into(),
         })
     }
 
-    /// Returns when the progress file exists, or its creation has failed or hangs.
+    /// Returns when the progress file exists, or after a timeout, because a disk that takes no writes is still a source.
     pub async fn wait_for_progress_file(&self) {
-        let _ = timeout(PROGRESS_FILE_TIMEOUT, self.has_started.cancelled()).await;
+        let _ = timeout(PROGRESS_FILE_TIMEOUT, self.has_progress_file.cancelled()).await;
     }
 
     /// Returns when `batch` is durable.
@@ -148,16 +149,24 @@ struct OpenFile {
     end_time: Instant,
 }
 
+/// A holder without a progress file would count as a lost disk after its next restart.
+pub(super) async fn create_progress_file(store: Arc<Store>) {
+    let mut has_failed = false;
+    while let Err(error) = store.unlist_wal_files(Vec::new()).await {
+        if !std::mem::replace(&mut has_failed, true) {
+            tracing::warn!(%error, "cannot create the progress file of the write-ahead log; this will be retried");
+        }
+        sleep(PROGRESS_FILE_RETRY_DELAY).await;
+    }
+    store.wal.files.has_progress_file.cancel();
+}
+
 /// Syncs all waiting batches together. After an error, the next ones go to a new file.
 pub(super) async fn run_writes(store: Arc<Store>) {
     let files = &store.wal.files;
     let (mut receiver, mut writes, mut current) = (files.receiver.lock().await, Vec::<Write>::new(), None::<OpenFile>);
     let close_file =
         |file: Option<OpenFile>| file.inspect(|file| files.change_content(file, |written| written.is_open = false));
-    if let Err(error) = store.unlist_wal_files(Vec::new()).await {
-        tracing::warn!(%error, "cannot create the progress file of the write-ahead log");
-    }
-    files.has_started.cancel();
     loop {
         let receive = receiver.recv_many(&mut writes, MAX_GROUP_SIZE);
         match &current {

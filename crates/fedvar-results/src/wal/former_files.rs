@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -16,9 +17,12 @@ use super::files::parse_epoch_id;
 use super::progress::{self, FileNames};
 use super::record::{Batch, BatchId};
 use crate::directory::Directory;
-use crate::segment::frame::{FrameKind, Span, measure_intact_frames, split_frames};
+use crate::segment::frame::{FrameKind, HEADER_SIZE, Span, measure_intact_frames, read_frame_size, split_frames};
 use crate::segment::sectors::{SectorFailures, SectorScan};
 use crate::store::Store;
+
+/// The smallest unit that a disk writes atomically.
+const SECTOR_SIZE: usize = 512;
 
 pub(super) type Batches = BTreeMap<BatchId, Arc<Batch>>;
 
@@ -47,8 +51,8 @@ struct FileContent {
     batches: Batches,
     /// For a file that the progress file lists.
     has_lost_entry: bool,
-    /// For a file of release 0.4, which has only frames.
-    has_invalid_bytes: bool,
+    /// For a file of release 0.4, which has only frames: it has bytes that are neither a frame nor a torn write.
+    has_damaged_frame: bool,
     has_lost_sector: bool,
     read_error: Option<String>,
 }
@@ -62,11 +66,19 @@ pub(super) struct FormerFile {
     content: OnceLock<Arc<FileContent>>,
 }
 
+/// Returns whether an interrupted append of release 0.4 can have left the invalid `range`: a short frame, or zeroed sectors.
+fn is_torn_write(bytes: &[u8], range: Range<usize>) -> bool {
+    let is_short = range.len() < HEADER_SIZE || read_frame_size(&bytes[range.start..]) > Some(range.len());
+    let (head, tail) =
+        bytes[range.clone()].split_at(range.start.next_multiple_of(SECTOR_SIZE).min(range.end) - range.start);
+    let mut sectors = [head].into_iter().filter(|head| !head.is_empty()).chain(tail.chunks(SECTOR_SIZE));
+    is_short && range.end == bytes.len() || sectors.any(|sector| sector.iter().all(|&byte| byte == 0))
+}
+
 fn decode_file(epoch_id: WalEpochId, bytes: Bytes) -> LedgerResult<FileContent> {
     let measure_frames = |offset: usize| measure_intact_frames(epoch_id, offset as u32, &bytes[offset..]);
     let (mut content, mut offset) = (FileContent::default(), 0);
     content.has_lost_entry = has_lost_entry(epoch_id, &bytes);
-    content.has_invalid_bytes = measure_frames(0) < bytes.len();
     while offset < bytes.len() {
         let end = offset + measure_frames(offset);
         for frame in split_frames(epoch_id, offset as u32, vec![Span::Frames(bytes.slice(offset..end))]) {
@@ -79,6 +91,7 @@ fn decode_file(epoch_id: WalEpochId, bytes: Bytes) -> LedgerResult<FileContent> 
             content.batches.insert(batch.id, batch.into());
         }
         offset = (end..bytes.len()).find(|&offset| measure_frames(offset) > 0).unwrap_or(bytes.len());
+        content.has_damaged_frame |= end < offset && !is_torn_write(&bytes, end..offset);
     }
     Ok(content)
 }
@@ -155,7 +168,7 @@ impl Store {
             // A file that is not listed has no acknowledged batch above the checkpoints.
             let is_damaged = match missing_names.remove(&name) {
                 true => content.has_lost_entry,
-                false => damage.lacks_progress_file && content.has_invalid_bytes,
+                false => damage.lacks_progress_file && content.has_damaged_frame,
             };
             if is_damaged || content.has_lost_sector {
                 damage.has_damaged_file = true;
@@ -167,5 +180,67 @@ impl Store {
             tracing::warn!(files = ?missing_names, "files of the write-ahead log are missing");
         }
         Ok((batches, damage))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fedvar_protocol::codec;
+
+    use super::*;
+    use crate::segment::frame::encode_frame;
+    use crate::wal::entry::{create_filler, encode_entry};
+
+    /// Returns a file of release 0.4 with two frames of three sectors each.
+    fn create_file() -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for sequence_number in 0..2 {
+            let (id, holder_indexes) = (BatchId { writer: 1, sequence_number }, (0..12_000).collect());
+            let batch = Batch { epoch_id: 7, id, holder_indexes, records: Vec::new() };
+            encode_frame(7, bytes.len() as u32, FrameKind::WalBatch, &codec::encode(&batch), &mut bytes);
+        }
+        bytes
+    }
+
+    #[test]
+    fn flipped_bit_in_a_file_of_0_4_is_damage_unless_it_lengthens_the_last_frame() {
+        let bytes = create_file();
+        let last_size_field = bytes.len() / 2 + 4..bytes.len() / 2 + 8;
+        for index in (0..bytes.len()).filter(|index| !last_size_field.contains(index)) {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 4;
+            let content = decode_file(7, damaged.into()).unwrap();
+            assert!(content.has_damaged_frame && content.batches.len() == 1, "{index}");
+        }
+    }
+
+    #[test]
+    fn torn_write_of_0_4_is_no_damage() {
+        let bytes = create_file();
+        for length in 0..=bytes.len() {
+            assert!(!decode_file(7, bytes[..length].to_vec().into()).unwrap().has_damaged_frame, "{length}");
+        }
+        for start in (0..bytes.len()).step_by(SECTOR_SIZE) {
+            let mut torn = bytes.clone();
+            torn[start..bytes.len().min(start + SECTOR_SIZE)].fill(0);
+            assert!(!decode_file(7, torn.into()).unwrap().has_damaged_frame, "{start}");
+        }
+    }
+
+    #[test]
+    fn batches_beside_a_damaged_byte_are_decoded() {
+        let mut bytes = Vec::new();
+        for sequence_number in 0..3 {
+            let (id, holder_indexes) = (BatchId { writer: 1, sequence_number }, (0..100).collect());
+            let batch = Batch { epoch_id: 7, id, holder_indexes, records: Vec::new() };
+            bytes.extend(encode_entry(7, bytes.len(), &[batch.into()]));
+        }
+        bytes.extend(create_filler(SECTOR_SIZE));
+        for index in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 4;
+            let content = decode_file(7, damaged.into()).unwrap();
+            assert!(content.batches.len() == 3 || content.batches.len() == 2 && content.has_lost_entry, "{index}");
+        }
     }
 }

@@ -55,6 +55,7 @@ pub(crate) fn start_tasks(store: &Arc<Store>) {
     store.spawn(barrier::run_rounds(store.clone()));
     store.spawn(writer::run_appends(store.clone()));
     store.spawn(checkpoint::run_checkpoints(store.clone()));
+    store.spawn(files::create_progress_file(store.clone()));
     store.spawn(files::run_writes(store.clone()));
     store.spawn(epochs::run_epoch_changes(store.clone()));
     store.spawn(epochs::run_trimming(store.clone()));

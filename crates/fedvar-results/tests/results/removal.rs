@@ -174,9 +174,10 @@ async fn quota_counts_the_bytes_of_the_files_on_a_real_disk() {
         let measure_disk = async || {
             let audit_prefixes = list_holders(member, SegmentKind::Audit).await;
             let files = std::fs::read_dir(directory.path().join("0/results")).unwrap().flatten();
-            let files = files.filter(|file| !is_progress_file(&file.file_name().to_string_lossy()));
             let files = files.filter(|file| !audit_prefixes.contains_key(&file.file_name().to_string_lossy()[..16]));
-            files.filter_map(|file| Some(file.metadata().ok()?.len())).sum::<u64>()
+            let describe_file =
+                |file: std::fs::DirEntry| Some((file.file_name().into_string().ok()?, file.metadata().ok()?.len()));
+            measure_without_progress_file(files.filter_map(describe_file))
         };
         wait_until(async || measure_disk().await == member.results.get_status().byte_count).await;
         member.results.get_status().byte_count

@@ -77,14 +77,17 @@ pub async fn list_holders(member: &Member, kind: SegmentKind) -> BTreeMap<String
         .collect()
 }
 
-/// Returns whether `name` is the file that each process keeps for the names of its write-ahead log.
-pub fn is_progress_file(name: &str) -> bool {
-    name.starts_with("progress-")
+/// Returns the size of `files` without one progress file, which a running process keeps.
+pub fn measure_without_progress_file(files: impl IntoIterator<Item = (String, u64)>) -> u64 {
+    let mut files = Vec::from_iter(files);
+    if let Some(index) = files.iter().position(|(name, _)| name.starts_with("progress-")) {
+        files.remove(index);
+    }
+    files.iter().map(|(_, size)| size).sum()
 }
 
 pub fn measure_files(cluster: &Cluster) -> u64 {
-    let files = cluster.segments.values().flat_map(|directory| directory.list_files().unwrap());
-    files.filter(|(name, _)| !is_progress_file(name)).map(|(_, size)| size).sum()
+    cluster.segments.values().map(|directory| measure_without_progress_file(directory.list_files().unwrap())).sum()
 }
 
 pub fn contains_bytes(cluster: &Cluster, pattern: &[u8]) -> bool {

@@ -121,6 +121,22 @@ fn add_torn_write(directory: &MemoryDirectory) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn brief_write_errors_at_a_start_are_no_lost_disk() {
+    let mut cluster = start_cluster(3).await;
+    cluster.stop_all().await;
+    for node_index in 0..3 {
+        cluster.segments[&node_index].set_full(true);
+        cluster.start_node(node_index).await;
+    }
+    sleep(Duration::from_secs(3)).await;
+    cluster.segments.values().for_each(|directory| directory.set_full(false));
+    cluster.wait_until_ready().await;
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    assert_eq!(list_audited_ids(&cluster[0], &Default::default(), 10).await, []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn torn_write_at_every_holder_is_no_gap() {
     for kept_size in [0, 5, 16, 40] {
         let (mut cluster, record, earlier_files) = lose_power_after_second_query().await;
