@@ -159,6 +159,17 @@ pub struct Dataset {
     pub shared_person_counts: BTreeMap<Name, u32>,
     #[serde(default)]
     pub name_comparison: NameComparison,
+    #[serde(default)]
+    pub lineage: Lineage,
+}
+
+/// What separates a version of a dataset from the earlier ones, for those who compare their answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// An earlier version since which the dataset has gained no person, record, value or setting.
+    pub content_version: Option<DatasetVersion>,
+    /// The commits that have withdrawn somebody.
+    pub withdrawal_commit_count: u32,
 }
 
 /// How the names of a dataset's people were compared with those in the other datasets of its site.
@@ -176,6 +187,16 @@ pub enum NameComparison {
 impl Dataset {
     pub fn is_open_to(&self, user_groups: &[Name]) -> bool {
         self.groups.is_empty() || self.groups.iter().any(|group| user_groups.contains(group))
+    }
+
+    /// Returns the latest version that can have added a hit. A restore numbers the versions anew.
+    pub fn get_content_version(&self) -> DatasetVersion {
+        self.lineage.content_version.map_or(self.version, |version| version.min(self.version))
+    }
+
+    /// Returns the lineage of a next version that adds nothing to this one.
+    pub fn continue_lineage(&self) -> Lineage {
+        Lineage { content_version: Some(self.get_content_version()), ..self.lineage }
     }
 
     /// Returns whether queries can read the sample sheet.
@@ -245,6 +266,9 @@ pub struct PinnedSheet {
     /// Set with [`Dataset::sex_column`].
     #[serde(default)]
     pub sexes: Option<crate::pinned_sexes::PinnedSexes>,
+    /// The hash of all columns but `withdrawn`, if [`Dataset::has_sheet_columns`].
+    #[serde(default)]
+    pub values_digest: Option<Digest>,
 }
 
 /// The kinds of answer, in order of increasing disclosure.

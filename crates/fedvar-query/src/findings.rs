@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fedvar_evaluate::Reasons;
 use fedvar_protocol::Name;
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +13,11 @@ use crate::FailureClass;
 #[serde(from = "StoredFinding", into = "StoredFinding")]
 pub struct Finding {
     pub carrier_count: u32,
-    /// The people who may be further carriers, and at least 1 if the dataset can hold the target without a hit.
+    /// The carriers with unknown values, and those of the listed related variants.
     pub possible_count: u32,
     pub has_uncounted_hit: bool,
+    /// Why the dataset can hold further carriers. Most of these have no count.
+    pub reasons: Reasons,
 }
 
 /// Version 0.4 stored only the first form.
@@ -22,15 +25,15 @@ pub struct Finding {
 #[serde(untagged)]
 enum StoredFinding {
     Count(u32),
-    Whole(u32, u32, bool),
+    Whole(u32, u32, bool, Reasons),
 }
 
 impl From<StoredFinding> for Finding {
     fn from(stored: StoredFinding) -> Self {
         match stored {
             StoredFinding::Count(carrier_count) => Self { carrier_count, ..Self::default() },
-            StoredFinding::Whole(carrier_count, possible_count, has_uncounted_hit) => {
-                Self { carrier_count, possible_count, has_uncounted_hit }
+            StoredFinding::Whole(carrier_count, possible_count, has_uncounted_hit, reasons) => {
+                Self { carrier_count, possible_count, has_uncounted_hit, reasons }
             }
         }
     }
@@ -38,9 +41,10 @@ impl From<StoredFinding> for Finding {
 
 impl From<Finding> for StoredFinding {
     fn from(finding: Finding) -> Self {
-        match finding {
-            Finding { carrier_count, possible_count: 0, has_uncounted_hit: false } => Self::Count(carrier_count),
-            _ => Self::Whole(finding.carrier_count, finding.possible_count, finding.has_uncounted_hit),
+        let Finding { carrier_count, possible_count, has_uncounted_hit, reasons } = finding;
+        match finding == (Finding { carrier_count, ..Finding::default() }) {
+            true => Self::Count(carrier_count),
+            false => Self::Whole(carrier_count, possible_count, has_uncounted_hit, reasons),
         }
     }
 }

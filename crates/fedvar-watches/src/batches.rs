@@ -72,6 +72,8 @@ pub struct DueSite {
     pub outdated_ids: Option<BTreeSet<Name>>,
     /// Those of them that the query can consult.
     pub read_ids: Vec<Name>,
+    /// The outdated datasets that have gained nothing, as after a withdrawal.
+    pub reduced_ids: BTreeSet<Name>,
     /// Some stored count can differ from the current one.
     pub is_affected: bool,
 }
@@ -106,8 +108,9 @@ pub fn list_due_sites(
             Some(ids) => ids.iter().filter(is_consulted).cloned().collect(),
             None => inputs.version.list_datasets().filter(is_consulted).cloned().collect(),
         };
-        let is_affected = changes.is_none_or(|changes| changes.affects_query(selects_people));
-        Some(DueSite { number, outdated_ids, read_ids, is_affected })
+        let is_affected = changes.as_ref().is_none_or(|changes| changes.affects_query(selects_people));
+        let reduced_ids = changes.map(|changes| changes.reduced_ids).unwrap_or_default();
+        Some(DueSite { number, outdated_ids, read_ids, reduced_ids, is_affected })
     };
     current.iter().enumerate().filter_map(describe_site).collect()
 }

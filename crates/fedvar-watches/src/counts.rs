@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use fedvar_api::query::VerdictReason;
 use fedvar_api::watch::WatchEventKind;
 use fedvar_protocol::Name;
+use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_query::Finding;
 use serde::{Deserialize, Serialize};
 
@@ -24,10 +26,8 @@ pub struct Rise {
 /// The state of a dataset in which it was counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataState {
-    /// Of all registrations so far.
-    pub withdrawal_count: u32,
-    /// Of the pinned files, without the sample sheet.
-    pub files_fingerprint: u64,
+    pub withdrawal_commit_count: u32,
+    pub content_version: DatasetVersion,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,14 +72,26 @@ impl Total {
     }
 }
 
-/// Returns what a dataset shows beyond `previous` without a count. A hit that only becomes less certain is nothing new.
-fn compare_uncounted_findings(previous: Finding, current: Finding) -> Option<WatchEventKind> {
-    if current.carrier_count < previous.carrier_count || (previous.has_uncounted_hit && !current.has_uncounted_hit) {
-        None
-    } else if current.has_uncounted_hit && !previous.has_uncounted_hit {
+/// Returns the most certain kind of what a dataset shows beyond `previous`. A hit that only becomes less certain is
+/// nothing new.
+fn compare_findings(previous: Finding, current: Finding) -> Option<WatchEventKind> {
+    let count_people = |finding: Finding| u64::from(finding.carrier_count) + u64::from(finding.possible_count);
+    let has_lost_carrier = current.carrier_count < previous.carrier_count;
+    // What it has lost can have hidden a reason.
+    let has_loss = has_lost_carrier
+        || current.possible_count < previous.possible_count
+        || (previous.has_uncounted_hit && !current.has_uncounted_hit);
+    let new_reasons = current.reasons - previous.reasons;
+    if current.carrier_count > previous.carrier_count {
+        Some(WatchEventKind::Carriers)
+    } else if current.has_uncounted_hit && !previous.has_uncounted_hit && !has_lost_carrier {
         Some(WatchEventKind::UncountedHit)
     } else {
-        (current.possible_count > previous.possible_count).then_some(WatchEventKind::PossibleHit)
+        // A new carrier's call is withheld together with those of others, who can have been counted.
+        let is_possible = count_people(current) > count_people(previous)
+            || new_reasons.contains(VerdictReason::WithheldCalls)
+            || (!new_reasons.is_empty() && !has_loss);
+        is_possible.then_some(WatchEventKind::PossibleHit)
     }
 }
 
@@ -117,31 +129,49 @@ impl SiteCounts {
     pub fn keep_hidden_findings(&mut self, earlier: Self) {
         for (id, DatasetCounts { findings, state }) in earlier.0 {
             for (entry_index, finding) in findings {
-                if finding.has_uncounted_hit || finding.possible_count > 0 {
-                    let counts = self.0.entry(id.clone()).or_insert(DatasetCounts { state, ..Default::default() });
+                if finding.has_uncounted_hit || !finding.reasons.is_empty() {
+                    let counts = self.0.entry(id.clone()).or_default();
                     let own = counts.findings.entry(entry_index).or_default();
                     own.has_uncounted_hit |= finding.has_uncounted_hit;
-                    own.possible_count = own.possible_count.max(finding.possible_count.min(1));
+                    own.reasons |= finding.reasons;
+                    counts.state = state;
                 }
             }
         }
+    }
+
+    /// For datasets that have only lost people, whose values or calls can thereby become hidden: leaves `self` no rise
+    /// beyond `previous` but that of a count of carriers.
+    ///
+    /// A new reason could hide later carriers, so it is not stored, and gives an event with the next new data.
+    pub fn ignore_possible_rises(&mut self, previous: &mut Self, is_selected: impl Fn(&Name) -> bool) {
+        for (id, counts) in self.0.iter_mut().filter(|(id, _)| is_selected(id)) {
+            let earlier_findings = &mut previous.0.entry(id.clone()).or_default().findings;
+            counts.findings.retain(|&entry_index, finding| {
+                let earlier = earlier_findings.entry(entry_index).or_default();
+                earlier.possible_count = finding.possible_count;
+                finding.reasons &= earlier.reasons;
+                *finding != Finding::default()
+            });
+        }
+        self.0.retain(|_, counts| !counts.findings.is_empty());
     }
 
     fn get_finding(&self, id: &Name, entry_index: u32) -> Finding {
         self.0.get(id).and_then(|counts| counts.findings.get(&entry_index)).copied().unwrap_or_default()
     }
 
-    /// Returns whether a new carrier can have replaced a withdrawn one without a rise. That needs a dataset whose
-    /// withdrawals and files have both changed since `previous`.
+    /// Returns whether a new hit can have replaced that of a withdrawn person without a rise. That needs a dataset
+    /// with both a withdrawal and new content since `previous`.
     pub fn may_hide_rise(&self, previous: &Self) -> bool {
         self.0.iter().any(|(id, counts)| {
             let states = previous.0.get(id).and_then(|earlier| earlier.state).zip(counts.state);
-            let has_no_rise = |(&entry_index, finding): (&u32, &Finding)| {
-                (1..=previous.get_finding(id, entry_index).carrier_count).contains(&finding.carrier_count)
+            let has_no_rise = |(&entry_index, &finding): (&u32, &Finding)| {
+                compare_findings(previous.get_finding(id, entry_index), finding).is_none()
             };
             states.is_some_and(|(earlier, current)| {
-                current.withdrawal_count > earlier.withdrawal_count
-                    && current.files_fingerprint != earlier.files_fingerprint
+                current.withdrawal_commit_count != earlier.withdrawal_commit_count
+                    && current.content_version != earlier.content_version
             }) && counts.findings.iter().any(has_no_rise)
         })
     }
@@ -160,44 +190,29 @@ impl SiteCounts {
     ///
     /// One dataset's fall does not hide another's rise, because they can have been registered at different times.
     pub fn find_rises(&self, previous: &Self) -> Vec<Rise> {
-        let (mut uncounted_kinds, mut risen_datasets) = (BTreeMap::new(), BTreeMap::<u32, Vec<Name>>::new());
-        let mut added_counts = BTreeMap::<u32, u64>::new();
+        // By entry: the kind, the added carriers and the datasets.
+        let mut rises = BTreeMap::<u32, (WatchEventKind, u64, Vec<Name>)>::new();
         for (id, counts) in &self.0 {
-            for (entry_index, &finding) in &counts.findings {
-                let earlier = previous.get_finding(id, *entry_index);
-                let uncounted_kind = compare_uncounted_findings(earlier, finding);
-                let added_count = finding.carrier_count.saturating_sub(earlier.carrier_count);
-                if uncounted_kind.is_some() || added_count > 0 {
-                    risen_datasets.entry(*entry_index).or_default().push(id.clone());
-                    *added_counts.entry(*entry_index).or_default() += u64::from(added_count);
-                }
-                if let Some(kind) = uncounted_kind {
-                    let entry = uncounted_kinds.entry(*entry_index).or_insert(kind);
-                    *entry = kind.min(*entry);
-                }
+            for (&entry_index, &finding) in &counts.findings {
+                let earlier = previous.get_finding(id, entry_index);
+                let Some(kind) = compare_findings(earlier, finding) else { continue };
+                let rise = rises.entry(entry_index).or_insert((kind, 0, Vec::new()));
+                rise.0 = kind.min(rise.0);
+                rise.1 += u64::from(finding.carrier_count.saturating_sub(earlier.carrier_count));
+                rise.2.push(id.clone());
             }
         }
-        let previous_totals = previous.sum_datasets();
-        let find_rise = |(entry_index, total): (u32, Total)| {
-            let mut earlier = previous_totals.get(&entry_index).copied().unwrap_or_default();
-            let kind = match added_counts.get(&entry_index).filter(|&&count| count > 0) {
-                Some(added_count) => {
-                    if total.carrier_count <= earlier.carrier_count {
-                        earlier.carrier_count = total.carrier_count - added_count;
-                    }
-                    WatchEventKind::Carriers
-                }
-                None => *uncounted_kinds.get(&entry_index)?,
-            };
-            Some(Rise {
-                entry_index,
-                kind,
-                previous_carrier_count: earlier.get_count(),
-                carrier_count: total.get_count(),
-                datasets: risen_datasets.remove(&entry_index).unwrap_or_default(),
-            })
+        let (previous_totals, totals) = (previous.sum_datasets(), self.sum_datasets());
+        let build_rise = |(entry_index, (kind, added_count, datasets))| {
+            let (mut earlier, total) =
+                (previous_totals.get(&entry_index).copied().unwrap_or_default(), totals[&entry_index]);
+            if added_count > 0 && total.carrier_count <= earlier.carrier_count {
+                earlier.carrier_count = total.carrier_count - added_count;
+            }
+            let (previous_carrier_count, carrier_count) = (earlier.get_count(), total.get_count());
+            Rise { entry_index, kind, previous_carrier_count, carrier_count, datasets }
         };
-        self.sum_datasets().into_iter().filter_map(find_rise).collect()
+        rises.into_iter().map(build_rise).collect()
     }
 }
 
@@ -205,8 +220,15 @@ impl SiteCounts {
 mod tests {
     use super::*;
 
-    const UNCOUNTED: Finding = Finding { carrier_count: 0, possible_count: 0, has_uncounted_hit: true };
-    const POSSIBLE: Finding = Finding { carrier_count: 0, possible_count: 1, has_uncounted_hit: false };
+    use fedvar_api::query::VerdictReason::{Filtered, RelatedVariants, UnknownValues, WithheldCalls};
+
+    fn create_uncounted_hit() -> Finding {
+        Finding { has_uncounted_hit: true, ..Finding::default() }
+    }
+
+    fn create_possible_hit(carrier_count: u32, possible_count: u32, reasons: &[VerdictReason]) -> Finding {
+        Finding { carrier_count, possible_count, reasons: reasons.iter().copied().collect(), ..Finding::default() }
+    }
 
     fn create_count(carrier_count: u32) -> Finding {
         Finding { carrier_count, ..Finding::default() }
@@ -230,32 +252,52 @@ mod tests {
         assert_eq!(find_rise(&[two, one], &[one, two]), Some((WatchEventKind::Carriers, Some(2), Some(3))));
         assert_eq!(find_rise(&[two], &[create_count(0), one]), Some((WatchEventKind::Carriers, Some(0), Some(1))));
         assert_eq!(find_rise(&[one, one], &[one, two]), Some((WatchEventKind::Carriers, Some(2), Some(3))));
-        assert_eq!(find_rise(&[UNCOUNTED], &[one]), Some((WatchEventKind::Carriers, None, Some(1))));
+        assert_eq!(find_rise(&[create_uncounted_hit()], &[one]), Some((WatchEventKind::Carriers, None, Some(1))));
     }
 
     #[test]
-    fn rise_can_be_hidden_only_by_new_withdrawals_beside_new_files() {
-        let create_counts = |(carrier_count, withdrawal_count, files_fingerprint)| {
-            let state = Some(DataState { withdrawal_count, files_fingerprint });
-            SiteCounts(
-                [("d".into(), DatasetCounts { findings: [(0, create_count(carrier_count))].into(), state })].into(),
-            )
+    fn rise_can_be_hidden_only_by_new_withdrawals_beside_new_content() {
+        let create_counts = |finding, withdrawal_commit_count, content_version| {
+            let state = Some(DataState { withdrawal_commit_count, content_version });
+            SiteCounts::from_iter([("d".into(), DatasetCounts { findings: [(0, finding)].into(), state })])
         };
-        let may_hide_rise = |current| create_counts(current).may_hide_rise(&create_counts((2, 5, 7)));
+        let previous = create_counts(create_count(2), 5, 7);
+        let may_hide_rise = |(count, commit_count, version)| {
+            create_counts(create_count(count), commit_count, version).may_hide_rise(&previous)
+        };
         assert_eq!([(2, 6, 8), (1, 6, 8)].map(may_hide_rise), [true; 2]);
-        assert_eq!([(3, 6, 8), (0, 6, 8), (2, 5, 8), (2, 4, 8), (2, 6, 7)].map(may_hide_rise), [false; 5]);
+        assert_eq!([(3, 6, 8), (2, 5, 8), (2, 6, 7)].map(may_hide_rise), [false; 3]);
+        assert!(create_counts(create_possible_hit(0, 1, &[UnknownValues]), 6, 8).may_hide_rise(&previous));
+        assert!(!SiteCounts::default().may_hide_rise(&previous));
     }
 
     #[test]
     fn first_hit_or_possible_hit_of_a_dataset_is_a_rise() {
-        assert_eq!(find_rise(&[], &[POSSIBLE, UNCOUNTED]), Some((WatchEventKind::UncountedHit, Some(0), None)));
-        assert_eq!(find_rise(&[POSSIBLE], &[UNCOUNTED]), Some((WatchEventKind::UncountedHit, Some(0), None)));
-        assert_eq!(find_rise(&[UNCOUNTED], &[UNCOUNTED, POSSIBLE]), Some((WatchEventKind::PossibleHit, None, None)));
+        let (uncounted, possible) = (create_uncounted_hit(), create_possible_hit(0, 0, &[RelatedVariants]));
+        assert_eq!(find_rise(&[], &[possible, uncounted]), Some((WatchEventKind::UncountedHit, Some(0), None)));
+        assert_eq!(find_rise(&[possible], &[uncounted]), Some((WatchEventKind::UncountedHit, Some(0), None)));
+        assert_eq!(find_rise(&[uncounted], &[uncounted, possible]), Some((WatchEventKind::PossibleHit, None, None)));
+    }
+
+    #[test]
+    fn further_reason_or_person_is_a_possible_hit() {
+        for (previous, current) in [
+            (create_possible_hit(0, 0, &[Filtered]), create_possible_hit(0, 1, &[UnknownValues])),
+            (create_possible_hit(0, 0, &[Filtered]), create_possible_hit(0, 0, &[Filtered, RelatedVariants])),
+            (create_count(2), create_possible_hit(1, 2, &[])),
+            (create_count(2), create_possible_hit(1, 0, &[WithheldCalls])),
+        ] {
+            assert_eq!(compare_findings(previous, current), Some(WatchEventKind::PossibleHit), "{current:?}");
+        }
     }
 
     #[test]
     fn hit_that_becomes_less_certain_is_no_rise() {
-        for (previous, current) in [(create_count(1), UNCOUNTED), (create_count(1), POSSIBLE), (UNCOUNTED, POSSIBLE)] {
+        let (filtered, unknown) = (create_possible_hit(0, 0, &[Filtered]), create_possible_hit(0, 1, &[UnknownValues]));
+        let (one, uncounted) = (create_count(1), create_uncounted_hit());
+        for (previous, current) in
+            [(one, uncounted), (one, filtered), (one, unknown), (uncounted, filtered), (unknown, filtered)]
+        {
             assert_eq!(find_rise(&[previous], &[current]), None);
         }
     }

@@ -165,7 +165,7 @@ pub struct Baseline {
     pub restored_backup: Option<Digest>,
     pub groups: Vec<Name>,
     pub incomplete_sites: Vec<Name>,
-    /// It is that of the upgrade from version 0.4, after which the service gives datasets new versions by itself.
+    /// It is that of the upgrade from version 0.4, after which the service reads datasets again by itself.
     #[serde(default)]
     pub is_migrated: bool,
 }
@@ -187,7 +187,7 @@ impl Baseline {
         let (dataset, arrival) = (&catalog.datasets[id], catalog.dataset_files[id].arrival);
         let has_earlier_request = arrival.is_none_or(|arrival| arrival.catalog_version < self.catalog_version);
         self.restored_backup == catalog.restore.map(|(backup, _)| backup.digest)
-            && (dataset.version <= self.catalog_version || (self.is_migrated && has_earlier_request))
+            && (dataset.get_content_version() <= self.catalog_version || (self.is_migrated && has_earlier_request))
             && dataset.is_open_to(&self.groups)
             && !self.incomplete_sites.contains(&dataset.site)
     }

@@ -37,9 +37,9 @@ impl SiteInputs {
     }
 
     /// Returns the inputs of counts that are current except for the datasets with `ids`.
-    pub fn without_datasets(&self, ids: &BTreeSet<Name>, groups: &[Name]) -> Self {
+    pub fn without_datasets(&self, ids: &BTreeSet<Name>, reduced_ids: &BTreeSet<Name>, groups: &[Name]) -> Self {
         match ids.iter().any(|id| self.version.has_dataset(id)) {
-            true => Self::new(self.version.with_unknown_versions(ids).into(), groups),
+            true => Self::new(self.version.with_unknown_versions(ids, reduced_ids).into(), groups),
             false => self.clone(),
         }
     }

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use fedvar_ledger::Ledger;
 use fedvar_protocol::catalog::Catalog;
-use fedvar_protocol::dataset::{Dataset, DatasetFiles};
-use fedvar_protocol::person_directory::PersonDirectory;
+use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::{Name, codec};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -27,17 +26,6 @@ pub fn list_erased_sites(ledger: &Ledger) -> BTreeSet<SiteKey> {
 pub fn compute_fingerprint(value: &impl Serialize) -> u64 {
     let digest = blake3::hash(&codec::encode(value));
     u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
-}
-
-fn describe_data(files: &DatasetFiles) -> DataState {
-    let count_withdrawals = |directory: &PersonDirectory| {
-        directory.iter_withdrawn_people().count() as u32 + directory.withdrawals.unidentified_count
-    };
-    let objects = files.files.iter().map(|file| &file.data).chain(files.summary.iter().map(|summary| &summary.object));
-    DataState {
-        withdrawal_count: files.person_directory.as_ref().map_or(0, count_withdrawals),
-        files_fingerprint: compute_fingerprint(&Vec::from_iter(objects)),
-    }
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize)]
@@ -71,6 +59,8 @@ pub struct SiteVersion {
 #[derive(Default)]
 pub struct DatasetChanges {
     registered_ids: Vec<Name>,
+    /// Those of them that have gained nothing, as after a withdrawal.
+    pub reduced_ids: BTreeSet<Name>,
     /// These have only another declaration of a column.
     redeclared_ids: Vec<Name>,
     has_removal: bool,
@@ -92,10 +82,16 @@ impl SiteVersion {
         Self { key: key.clone(), ..Self::default() }
     }
 
-    /// Returns a version that differs from every registered one in the datasets with `ids`.
-    pub fn with_unknown_versions(&self, ids: &BTreeSet<Name>) -> Self {
+    /// Returns a version that differs from every registered one in the datasets with `ids`. It has the current content
+    /// only of those that are in `reduced_ids`.
+    pub fn with_unknown_versions(&self, ids: &BTreeSet<Name>, reduced_ids: &BTreeSet<Name>) -> Self {
         let mut datasets = self.datasets.clone();
-        datasets.iter_mut().filter(|dataset| ids.contains(&dataset.id)).for_each(|dataset| dataset.version = 0);
+        for dataset in datasets.iter_mut().filter(|dataset| ids.contains(&dataset.id)) {
+            match reduced_ids.contains(&dataset.id) {
+                true => dataset.version = u64::MAX,
+                false => (dataset.version, dataset.data.content_version) = (0, 0),
+            }
+        }
         Self { fingerprint: compute_fingerprint(&(&datasets, self.assemblies_fingerprint)), datasets, ..self.clone() }
     }
 
@@ -137,7 +133,12 @@ impl SiteVersion {
             match earlier.find_dataset(&dataset.id) {
                 Some(other) if other == dataset => {}
                 Some(other) if other.version == dataset.version => changes.redeclared_ids.push(dataset.id.clone()),
-                _ => changes.registered_ids.push(dataset.id.clone()),
+                other => {
+                    let get_content = |state: &DatasetState| (state.data.content_version, state.columns_fingerprint);
+                    let is_reduced = other.map(get_content) == Some(get_content(dataset));
+                    changes.reduced_ids.extend(is_reduced.then(|| dataset.id.clone()));
+                    changes.registered_ids.push(dataset.id.clone());
+                }
             }
         }
         Some(changes)
@@ -166,13 +167,12 @@ impl SiteVersions {
         let assemblies_fingerprint = compute_fingerprint(&catalog.assemblies);
         let column_fingerprints: BTreeMap<_, _> =
             catalog.columns.iter().map(|(name, declaration)| (name, compute_fingerprint(declaration))).collect();
-        let describe_dataset = |dataset: &Dataset, earlier_site: Option<&Arc<SiteVersion>>| {
+        let describe_dataset = |dataset: &Dataset| {
             let columns = Vec::from_iter(dataset.queryable_columns.iter().map(|name| column_fingerprints.get(name)));
             let columns_fingerprint = compute_fingerprint(&columns);
-            let earlier = earlier_site.and_then(|site| site.find_dataset(&dataset.id));
-            let data = match earlier.filter(|earlier| earlier.version == dataset.version) {
-                Some(earlier) => earlier.data,
-                None => describe_data(&catalog.dataset_files[&dataset.id]),
+            let data = DataState {
+                withdrawal_commit_count: dataset.lineage.withdrawal_commit_count,
+                content_version: dataset.get_content_version(),
             };
             DatasetState { id: dataset.id.clone(), version: dataset.version, columns_fingerprint, data }
         };
@@ -180,7 +180,7 @@ impl SiteVersions {
             let datasets = datasets.remove(&site.id).unwrap_or_default();
             let key = (site.id.clone(), site.incarnation);
             let earlier_site = earlier.find_site(&key);
-            let states = Vec::from_iter(datasets.iter().map(|dataset| describe_dataset(dataset, earlier_site)));
+            let states = Vec::from_iter(datasets.iter().map(|dataset| describe_dataset(dataset)));
             let version = SiteVersion {
                 key,
                 is_paused: site.paused,

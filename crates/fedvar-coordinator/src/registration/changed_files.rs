@@ -17,8 +17,9 @@ pub async fn commit_changed_file(state: &Coordinator, report: ReportChangedFile)
     if !files.files.iter().any(|file| file.data == report.file) {
         return Ok(());
     }
-    let change =
-        CatalogChange::PutDataset(Arc::new(Dataset { has_changed_file: true, ..Dataset::clone(dataset) }), files);
+    let changed_dataset =
+        Dataset { has_changed_file: true, lineage: dataset.continue_lineage(), ..Dataset::clone(dataset) };
+    let change = CatalogChange::PutDataset(Arc::new(changed_dataset), files);
     let check_version = |catalog: &Catalog| match catalog.datasets.get(id) {
         Some(current) if current.version == dataset.version => Ok(()),
         _ => Err(ApiError::conflict("catalog_changed", format!("another request has changed dataset/{id}"))),

@@ -41,7 +41,7 @@ use std::time::Duration;
 use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_genome::text::abbreviate_text;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Site};
-use fedvar_protocol::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
+use fedvar_protocol::dataset::{Dataset, DatasetFiles, Lineage, Registration, RegistrationState};
 use fedvar_protocol::file::FileEntry;
 use fedvar_protocol::person_directory::{PersonDirectory, Pseudonym};
 use fedvar_protocol::redaction::redact_quoted_values;
@@ -217,6 +217,7 @@ async fn validate_dataset(
         }
     }
     let inherited_withdrawals = collect_withdrawals(catalog.dataset_files.get(id));
+    let active = catalog.datasets.get(id).cloned().zip(catalog.dataset_files.get(id).cloned());
     let file_contig_limit = FileContigLimit::new(&catalog, &definition.dataset);
     let validator = Validator {
         state: &state,
@@ -235,12 +236,20 @@ async fn validate_dataset(
     let compare_sources = move || {
         let (catalog, comparer) = (state.ledger.get_local_catalog(), &state.source_comparer);
         let dataset = Dataset {
+            lineage: active
+                .map(|active| derive_lineage((&active.0, &active.1), (&dataset, &files)))
+                .unwrap_or_default(),
             shared_person_counts: comparer.count_shared_people(&catalog, &dataset, &sources, &Default::default())?,
             ..dataset
         };
-        ApiResult::Ok((comparer.list_disjoint_datasets(&catalog, &dataset, &sources), Arc::new(dataset), sources))
+        ApiResult::Ok((
+            comparer.list_disjoint_datasets(&catalog, &dataset, &sources),
+            Arc::new(dataset),
+            files,
+            sources,
+        ))
     };
-    let (disjoint_datasets, dataset, sources) = tokio::task::spawn_blocking(compare_sources).await??;
+    let (disjoint_datasets, dataset, files, sources) = tokio::task::spawn_blocking(compare_sources).await??;
     Ok(ValidatedDataset {
         dataset,
         files,
@@ -255,15 +264,15 @@ async fn validate_dataset(
     })
 }
 
-/// Ignores the keyed digests, because two first registrations draw different keys.
-fn have_same_content(first: &DatasetFiles, second: &DatasetFiles) -> bool {
+/// Ignores the sheets, and also the keyed digests, because two first registrations draw different keys.
+fn have_same_data(first: &DatasetFiles, second: &DatasetFiles) -> bool {
     let DatasetFiles {
         files,
         sample_numberings,
         targets,
         summary,
         withdrawn,
-        sheet,
+        sheet: _,
         registration_record: _,
         has_rounded_positions: _,
         person_directory: _,
@@ -273,9 +282,26 @@ fn have_same_content(first: &DatasetFiles, second: &DatasetFiles) -> bool {
         sample_numberings.get(&file.sample_list_digest) == second.sample_numberings.get(&other.sample_list_digest)
             && *file == FileEntry { sample_list_digest: file.sample_list_digest, ..other.clone() }
     };
-    (targets, summary, withdrawn, sheet) == (&second.targets, &second.summary, &second.withdrawn, &second.sheet)
+    (targets, summary, withdrawn) == (&second.targets, &second.summary, &second.withdrawn)
         && files.len() == second.files.len()
         && files.iter().zip(&second.files).all(is_same_file)
+}
+
+/// Ignores the fields that only describe a registration.
+fn have_same_definition(first: &Dataset, second: &Dataset) -> bool {
+    let Dataset { version, changes, scanned_size, lineage, .. } = *first;
+    let shared_person_counts = first.shared_person_counts.clone();
+    *first == Dataset { version, changes, scanned_size, lineage, shared_person_counts, ..second.clone() }
+}
+
+/// Returns the lineage of `new`. `active` has the withdrawals of its sheet.
+fn derive_lineage(active: (&Dataset, &DatasetFiles), new: (&Dataset, &DatasetFiles)) -> Lineage {
+    let get_values_digest = |files: &DatasetFiles| files.sheet.as_ref().and_then(|sheet| sheet.values_digest);
+    let generalized_person_counts = active.0.generalized_person_counts.clone();
+    let is_same = have_same_definition(active.0, &Dataset { generalized_person_counts, ..new.0.clone() })
+        && have_same_data(active.1, new.1)
+        && get_values_digest(active.1) == get_values_digest(new.1);
+    if is_same { active.0.continue_lineage() } else { Lineage { content_version: None, ..active.0.lineage } }
 }
 
 impl ValidatedDataset {
@@ -283,13 +309,12 @@ impl ValidatedDataset {
     fn equals_active(&self, catalog: &Catalog) -> bool {
         let Some(active) = catalog.datasets.get(&self.dataset.id) else { return false };
         let files = &catalog.dataset_files[&active.id];
-        let Dataset { version, changes, scanned_size, .. } = **active;
         let has_same_people = |record: RegistrationRecord| {
             self.sources.people.iter().map(|person| record.create_pseudonym(person)).eq(record.people.iter().copied())
         };
-        let shared_person_counts = active.shared_person_counts.clone();
-        **active == Dataset { version, changes, scanned_size, shared_person_counts, ..Dataset::clone(&self.dataset) }
-            && have_same_content(files, &self.files)
+        have_same_definition(active, &self.dataset)
+            && have_same_data(files, &self.files)
+            && files.sheet == self.files.sheet
             && collect_withdrawals(Some(files)).len() == collect_withdrawals(Some(&self.files)).len()
             && RegistrationRecord::decode(&files.registration_record).is_some_and(has_same_people)
     }

@@ -12,7 +12,7 @@ use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
 use fedvar_protocol::person_directory::Pseudonym;
 use fedvar_protocol::pinned_sexes::{PinnedSexes, Sex};
-use fedvar_protocol::{Digest, Name};
+use fedvar_protocol::{Digest, Name, codec};
 
 use super::readers::SiteReaders;
 use super::record::RegistrationRecord;
@@ -24,6 +24,7 @@ const MAX_DIGIT_COUNT: usize = 20;
 pub struct SampleSheet {
     object: PinnedObject,
     digest: Digest,
+    values_digest: Option<Digest>,
     /// By row, if the dataset has a `sex_column`.
     sexes: Option<Vec<Sex>>,
     rows: Vec<(NameHash, ConsentRow)>,
@@ -59,6 +60,7 @@ impl SampleSheet {
             Ok::<_, String>(Self {
                 object: PinnedObject { path: pinned_path, version },
                 digest: blake3::hash(&bytes).into(),
+                values_digest: has_sheet_columns.then(|| hash_values(&sheet)),
                 rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.to_consent_row())).collect(),
                 sexes: sex_column.as_ref().and_then(|name| sheet.list_sexes(name)),
                 skipped_line_numbers: sheet.skipped_line_numbers,
@@ -129,8 +131,19 @@ impl SampleSheet {
             let rows = self.rows.iter().zip(sexes).zip(&person_numbers).filter(|(_, number)| number.is_some());
             PinnedSexes::new(&self.digest, &Vec::from_iter(rows.map(|((row, &sex), _)| (row.0, sex))))
         });
-        Ok(PinnedSheet { object: self.object.clone(), digest: self.digest, person_numbers, sexes })
+        let (object, digest, values_digest) = (self.object.clone(), self.digest, self.values_digest);
+        Ok(PinnedSheet { object, digest, person_numbers, sexes, values_digest })
     }
+}
+
+fn hash_values(sheet: &Sheet) -> Digest {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&codec::encode(&sheet.columns));
+    for row in &sheet.rows {
+        let values = Vec::from_iter((0..sheet.columns.len()).map(|index| row.get_value(index)));
+        hasher.update(&codec::encode(&(&row.sample, values)));
+    }
+    hasher.finalize().into()
 }
 
 fn check_sex_column(sheet: &Sheet, name: &Name) -> Result<(), String> {

@@ -67,8 +67,11 @@ pub async fn commit_withdrawals(
         let readers = SiteReaders::new(state, resolve_site(&catalog, &active.dataset.site)?);
         let identified = identify_people(&readers, &active, source).await?;
         let (assembly, sheet) = (catalog.assemblies[&active.dataset.assembly].clone(), sheet.clone());
+        let mut lineage = active.dataset.continue_lineage();
+        lineage.withdrawal_commit_count += 1;
         let (note, registration) = spawn_blocking(move || apply_sheet(active, &identified, &assembly, &sheet)).await?;
-        let change = registration.map(|(dataset, files)| CatalogChange::PutDataset(dataset.into(), files.into()));
+        let change = registration
+            .map(|(dataset, files)| CatalogChange::PutDataset(Dataset { lineage, ..dataset }.into(), files.into()));
         let confirmation = CatalogChange::ConfirmWithdrawals(id.clone());
         let changes = Vec::from_iter(change.iter().cloned().chain([confirmation.clone()]));
         let expected_version = get_version(&catalog);

@@ -1,6 +1,6 @@
 //! Reduces the results of each complete dataset to its findings.
 
-use fedvar_evaluate::{Decision, Reason};
+use fedvar_evaluate::{Decision, Reason, Reasons};
 use fedvar_protocol::task::LookupResult;
 
 use super::Merger;
@@ -36,14 +36,22 @@ impl Merger<'_> {
     /// For regions, and for `combine`.
     fn build_total_finding(&self, dataset_index: usize) -> Finding {
         let (counts, totals) = (self.get_hit_counts(dataset_index), self.get_totals(dataset_index));
-        let is_possible = (totals.has_possible_hit || totals.has_unknown_carriers)
-            && matches!(self.decide_dataset(dataset_index, false), Some(Decision::Inconclusive(_)));
+        let mut reasons = totals.evidence.reasons & Reason::WithheldCalls;
+        if (totals.has_possible_hit || totals.has_unknown_carriers)
+            && matches!(self.decide_dataset(dataset_index, false), Some(Decision::Inconclusive(_)))
+        {
+            // An entry of a list also has that reason if nobody covers it.
+            reasons = totals.evidence.reasons - Reason::NoGenotypes;
+            let lacks_call =
+                reasons.is_empty() || totals.has_unknown_carriers || totals.evidence.witnesses.lacks_call();
+            reasons.extend(lacks_call.then_some(Reason::NoGenotypes));
+        }
         let adds_counts = self.plan.datasets[dataset_index].adds_counts;
-        let possible_count = if adds_counts { convert_count(totals.unknown_value_carrier_count) } else { 0 };
         Finding {
             carrier_count: convert_count(counts.carrier_count),
-            possible_count: possible_count.max(is_possible.into()),
+            possible_count: if adds_counts { convert_count(totals.unknown_value_carrier_count) } else { 0 },
             has_uncounted_hit: counts.has_uncounted_evidence,
+            reasons,
         }
     }
 
@@ -75,18 +83,22 @@ impl Merger<'_> {
         }
         let related_variants = details.map_or(&[][..], |details| &details.related_variants);
         evidence.add_reason_if(!related_variants.is_empty(), Reason::RelatedVariants);
+        evidence.add_reason_if(evidence.witnesses.lacks_call(), Reason::NoGenotypes);
         let has_hit = evidence.counts.has_hit();
-        let is_possible = !has_hit && evidence.has_possible_hit();
+        let mut reasons = if has_hit { Reasons::empty() } else { evidence.reasons };
         if !planned.adds_counts {
-            return Finding { carrier_count: 0, possible_count: is_possible.into(), has_uncounted_hit: has_hit };
+            return Finding { has_uncounted_hit: has_hit, reasons, ..Finding::default() };
         }
-        let shown_variants = related_variants.iter().filter(|_| !has_hit && planned.discloses_other_variants());
-        let possible_count = shown_variants.map(|related| related.carrier_count).sum::<u32>()
-            + details.map_or(0, |details| details.unknown_value_carrier_count);
+        // A `count` shows these beside a hit too.
+        let shown_variants = if planned.discloses_other_variants() { related_variants } else { &[] };
+        reasons |= evidence.reasons & Reason::WithheldCalls;
+        reasons.extend(shown_variants.first().map(|_| Reason::RelatedVariants));
         Finding {
             carrier_count: convert_count(evidence.counts.carrier_count),
-            possible_count: possible_count.max(is_possible.into()),
+            possible_count: shown_variants.iter().map(|related| related.carrier_count).sum::<u32>()
+                + details.map_or(0, |details| details.unknown_value_carrier_count),
             has_uncounted_hit: evidence.counts.has_uncounted_evidence,
+            reasons,
         }
     }
 }

@@ -29,7 +29,8 @@ impl Evaluation<'_> {
             if site.is_affected {
                 self.record_counts(batch, site, &findings, &unusable_ids).await?;
             }
-            inputs[site.number] = Some(self.inputs[site.number].without_datasets(&unusable_ids, &self.groups));
+            inputs[site.number] =
+                Some(self.inputs[site.number].without_datasets(&unusable_ids, &site.reduced_ids, &self.groups));
             progress.failed_sites.remove(&site.number);
         }
         for number in failed_sites {

@@ -126,6 +126,7 @@ impl Evaluation<'_> {
                 // Version 0.4 stored only counts.
                 previous.copy_uncounted_findings(counts.select_datasets(is_in_baseline));
             }
+            counts.ignore_possible_rises(&mut previous, |id| site.reduced_ids.contains(id));
             let mut unread_datasets = status.unread_datasets.clone();
             unread_datasets.retain(|id| self.catalog.datasets.contains_key(id) && !site.read_ids.contains(id));
             unread_datasets.extend(unread_ids.iter().filter(|id| is_first_answer(id)).cloned());

@@ -156,6 +156,7 @@ async fn update_dataset(
     update: &mut Update,
 ) -> ApiResult<()> {
     let files = catalog.dataset_files[&dataset.id].clone();
+    let dataset = &Arc::new(Dataset { lineage: dataset.continue_lineage(), ..Dataset::clone(dataset) });
     if step == Step::RoundPositions {
         let (mut new_dataset, mut files) = (Dataset::clone(dataset), files);
         let round_positions = move || {
@@ -194,10 +195,12 @@ async fn update_dataset(
         return Err(reject_dataset("it has summaries, or the paths of its files' own targets are unknown"));
     }
     validator.options.trusts_index = dataset.trusts_index();
-    let Some((new_dataset, files)) = update.rescan.read_next_files(&validator, dataset).await? else {
+    let Some((mut new_dataset, files)) = update.rescan.read_next_files(&validator, dataset).await? else {
         update.next_attempt_time = Some(Instant::now() + DAILY_BYTES_CHECK_INTERVAL);
         return Ok(());
     };
+    // The current rules can find what the earlier ones missed.
+    new_dataset.lineage.content_version = None;
     commit_update(state, catalog, new_dataset, files.into(), "read an outdated dataset again").await
 }
 
