@@ -107,8 +107,8 @@ def test_watch_of_rare_variants_waits_for_a_site_that_is_down(members):
     watch_id = members.create_watch("chr1", **RARE)
     members.federation.inject_fault("unavailable", "b")
     members.register_carriers(2, 1)
-    members.wait_for_evaluation()
-    assert (members.client.list_watch_events(watch_id), members.list_error_codes()) == ([], ["incomplete_sites"])
+    wait_until(lambda: members.list_error_codes() == ["incomplete_sites"])
+    assert members.client.list_watch_events(watch_id) == []
     members.federation.inject_fault(None, "b")
     assert members.wait_for_events(1, watch_id) == [("a", None, 0, 1)]
     wait_until(lambda: members.list_error_codes() == [None])

@@ -1,6 +1,6 @@
 //! Joins watches into queries, and decides which datasets each query must read.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 
 use fedvar_api::query::QueryRequest;
 use fedvar_protocol::Name;
@@ -18,39 +18,55 @@ pub fn depends_on_all_sites(query: &QueryRequest) -> bool {
     query.filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some())
 }
 
-/// Watches that one query evaluates, each with its index among its owner's. All have the same progress.
-pub struct Batch(pub Vec<(usize, Definition)>);
+/// Watches that one query evaluates. All have the same progress at its start.
+pub struct Batch(pub Vec<Definition>);
+
+/// A watch of a batch that still exists.
+pub struct Member<'a> {
+    /// Among its owner's watches.
+    pub watch_index: usize,
+    /// In the batch's query, unless that is the watch's own.
+    pub entry_index: Option<u32>,
+    pub definition: &'a Definition,
+}
+
+fn is_plain_variant(definition: &Definition) -> bool {
+    definition.is_single_variant && definition.query.filter.is_none()
+}
 
 impl Batch {
+    pub fn has_single_variants(&self) -> bool {
+        is_plain_variant(&self.0[0])
+    }
+
     /// Returns the alleles to which the request must resolve, if they depend on the annotation.
     pub fn list_unpinned_variants(&self) -> Vec<String> {
-        let Definition { query, request, .. } = &self.0[0].1;
+        let Definition { query, request, .. } = &self.0[0];
         let is_unpinned = request.is_some() && selects_consequences(query);
         iter_variants(query).filter(|_| is_unpinned).cloned().collect()
     }
 
     /// With several watches, each is the entry with its index in the batch.
     pub fn build_request(&self) -> QueryRequest {
-        let request = self.0[0].1.build_request();
+        let request = self.0[0].build_request();
         if self.0.len() == 1 {
             return request;
         }
-        let variants = self.0.iter().filter_map(|(_, definition)| definition.build_request().variant);
+        let variants = self.0.iter().filter_map(|definition| definition.build_request().variant);
         QueryRequest { variant: None, variants: Some(variants.collect()), ..request }
     }
 }
 
 /// Joins the single variants that have the same options and the same progress into lists.
-pub fn plan_batches<'a>(
-    watches: impl Iterator<Item = (usize, Definition, &'a Status, &'a WatchProgress)>,
-) -> VecDeque<Batch> {
-    let (mut batches, mut open_lists) = (VecDeque::<Batch>::new(), HashMap::new());
-    for (watch_index, definition, status, progress) in watches {
+pub fn plan_batches<'a>(watches: impl Iterator<Item = (Definition, &'a Status, &'a WatchProgress)>) -> Vec<Batch> {
+    let (mut batches, mut open_lists) = (Vec::<Batch>::new(), HashMap::new());
+    for (definition, status, progress) in watches {
         let mut batch_index = batches.len();
-        if definition.is_single_variant && definition.query.filter.is_none() && status.error.is_none() {
+        if is_plain_variant(&definition) && status.error.is_none() {
             let options = QueryRequest { variant: None, ..definition.build_request() };
             let options = serde_json::to_vec(&options).expect("a request is JSON");
-            let key = (options, &progress.inputs, &progress.failed_sites, status.has_answer());
+            let key =
+                (options, &progress.inputs, &progress.failed_sites, &progress.reserved_sites, status.has_answer());
             let open_index = open_lists.entry(key).or_insert(batch_index);
             if batches.get(*open_index).is_some_and(|batch| batch.0.len() == MAX_BATCH_LENGTH) {
                 *open_index = batch_index;
@@ -58,8 +74,8 @@ pub fn plan_batches<'a>(
             batch_index = *open_index;
         }
         match batches.get_mut(batch_index) {
-            Some(batch) => batch.0.push((watch_index, definition)),
-            None => batches.push_back(Batch(vec![(watch_index, definition)])),
+            Some(batch) => batch.0.push(definition),
+            None => batches.push(Batch(vec![definition])),
         }
     }
     batches

@@ -31,7 +31,8 @@ fn has_watches(records: &RecordSnapshot) -> io::Result<bool> {
 }
 
 impl Watches {
-    /// Returns once every owner has had an evaluation of `catalog_version` or a later one, and at the latest after 60 s.
+    /// Returns once the watches have counted the dataset whose version is `catalog_version`, or have found it unusable,
+    /// and at the latest after 60 s.
     pub async fn wait_for_evaluations(&self, catalog_version: u64) {
         if !matches!(timeout(MAX_WAIT, self.wait_for_checkpoint(catalog_version)).await, Ok(Ok(()))) {
             tracing::warn!(catalog_version, "a registration goes on before every watch has counted its withdrawals");

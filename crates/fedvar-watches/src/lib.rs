@@ -25,11 +25,15 @@ use std::sync::Arc;
 
 use fedvar_ledger::Ledger;
 use fedvar_query::QueryEngine;
+use tokio::sync::Semaphore;
 use url::Url;
 
 pub use self::format::KEY_PREFIX;
 pub use self::rights::{Credential, WatchUser};
 use self::sites::VersionCache;
+
+/// Of all owners. An evaluation waits for its further long queries itself.
+const MAX_BACKGROUND_READ_COUNT: usize = 64;
 
 #[derive(Clone)]
 pub struct Watches {
@@ -37,11 +41,13 @@ pub struct Watches {
     engine: QueryEngine,
     webhook_url: Option<Url>,
     versions: Arc<VersionCache>,
+    background_permits: Arc<Semaphore>,
 }
 
 impl Watches {
     pub fn new(ledger: Ledger, engine: QueryEngine, webhook_url: Option<Url>) -> Self {
-        Self { ledger, engine, webhook_url, versions: Arc::default() }
+        let background_permits = Semaphore::new(MAX_BACKGROUND_READ_COUNT).into();
+        Self { ledger, engine, webhook_url, versions: Arc::default(), background_permits }
     }
 
     /// Evaluates the watches and delivers their events whenever this node is the leader. It never returns.

@@ -12,6 +12,7 @@ use fedvar_ledger::RecordVersion;
 use fedvar_protocol::Name;
 use tokio::time::Instant;
 
+use crate::evaluation::BackgroundRead;
 use crate::format::{SiteProgress, WatchId};
 use crate::sites::{SiteVersion, compute_fingerprint};
 
@@ -94,6 +95,10 @@ pub struct WatchProgress {
     pub inputs: WatchInputs,
     /// By site number.
     pub failed_sites: BTreeMap<usize, SiteFailure>,
+    /// The numbers of the sites that a [`BackgroundRead`] is reading for it.
+    pub reserved_sites: BTreeSet<usize>,
+    /// A site that is busy with the owner's other watches, and since when it has waited for one.
+    pub site_wait: Option<(Name, Instant)>,
     /// Those at which the watch's query has failed.
     pub failed_inputs: Option<WatchInputs>,
     /// The end of its last turn. The watch that has waited for the longest is evaluated first.
@@ -101,6 +106,7 @@ pub struct WatchProgress {
 }
 
 /// What one evaluation passes to the next one at this leader.
+#[derive(Default)]
 pub struct Progress {
     pub counters_version: RecordVersion,
     /// As stored.
@@ -108,7 +114,12 @@ pub struct Progress {
     pub watches: BTreeMap<WatchId, WatchProgress>,
     /// The sites that a watch has yet to be evaluated at, without the paused ones.
     pub pending_sites: BTreeSet<Name>,
-    /// The earliest [`WatchProgress::get_retry_time`].
+    /// The sites whose answer some watch awaits, and can get without a repair of their data.
+    pub unanswered_sites: BTreeSet<Name>,
+    /// The numbers of the sites whose latest response was an outage or a timeout.
+    pub failing_sites: BTreeSet<usize>,
+    pub background_reads: Vec<BackgroundRead>,
+    /// When the next evaluation is due without any change.
     pub retry_time: Option<Instant>,
 }
 

@@ -1,6 +1,6 @@
 //! Decides at the leader whose watches are evaluated next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::Watches;
 use crate::checkpoint::read_checkpoints;
+use crate::evaluation::BackgroundRead;
 use crate::format::{Key, Kind, Owner};
 use crate::progress::Progress;
 use crate::rights::CurrentRights;
@@ -45,25 +46,24 @@ struct OwnerState {
     progress: Option<Progress>,
     end_time: Instant,
     is_running: bool,
-    /// No change up to this catalog version is left to evaluate, except at sites that have not answered.
+    /// No change up to this catalog version is left to evaluate, except at `unanswered_sites`.
     evaluated_catalog_version: u64,
+    /// [`Progress::unanswered_sites`] after the latest evaluation.
+    unanswered_sites: BTreeSet<Name>,
 }
 
 impl OwnerState {
     fn is_due(&self, inputs: &Inputs, outages: &SiteOutages) -> bool {
         let mut pending_sites = self.progress.iter().flat_map(|progress| &progress.pending_sites);
+        let has_due_work = |progress: &Progress| {
+            progress.retry_time.is_some_and(|time| time <= Instant::now())
+                || progress.background_reads.iter().any(BackgroundRead::is_finished)
+        };
         match &self.inputs {
             _ if self.is_running => false,
             None => self.end_time.elapsed() >= ERROR_RETRY_DELAY,
             Some(previous) if previous != inputs => true,
-            _ if self
-                .progress
-                .as_ref()
-                .and_then(|progress| progress.retry_time)
-                .is_some_and(|time| time <= Instant::now()) =>
-            {
-                true
-            }
+            _ if self.progress.as_ref().is_some_and(has_due_work) => true,
             Some(_) => self.end_time.elapsed() >= SITE_RETRY_DELAY && pending_sites.any(|site| outages.can_ask(site)),
         }
     }
@@ -106,6 +106,7 @@ impl Schedule {
                 end_time: Instant::now().checked_sub(ERROR_RETRY_DELAY).unwrap_or_else(Instant::now),
                 is_running: false,
                 evaluated_catalog_version: 0,
+                unanswered_sites: BTreeSet::new(),
             });
             self.owners.insert(owner.name.clone(), OwnerState { owner, ..state });
         }
@@ -157,10 +158,16 @@ impl Schedule {
         self.queue.sort_by_key(|(name, _)| std::cmp::Reverse(self.owners[name].end_time));
     }
 
-    /// Returns those of the stored checkpoints that every owner has passed.
+    /// Returns those of the stored checkpoints that every owner has passed, with an answer of the dataset's site.
     async fn list_passed_checkpoints(&self, service: &Watches) -> Vec<u64> {
         let mut versions = service.ledger.read_records(read_checkpoints).await.unwrap_or_default();
-        versions.retain(|&version| self.owners.values().all(|state| state.evaluated_catalog_version >= version));
+        versions.retain(|&version| {
+            let site =
+                self.catalog.datasets.values().find(|dataset| dataset.version == version).map(|dataset| &dataset.site);
+            self.owners.values().all(|state| {
+                state.evaluated_catalog_version >= version && site.is_none_or(|id| !state.unanswered_sites.contains(id))
+            })
+        });
         versions
     }
 }
@@ -195,7 +202,10 @@ impl Watches {
                     let Some(state) = schedule.owners.get_mut(&name) else { continue };
                     (state.is_running, state.end_time) = (false, Instant::now());
                     match result {
-                        Ok(Ok(progress)) => (state.progress, state.evaluated_catalog_version) = (progress, catalog_version),
+                        Ok(Ok(progress)) => {
+                            state.unanswered_sites = progress.iter().flat_map(|progress| progress.unanswered_sites.clone()).collect();
+                            (state.progress, state.evaluated_catalog_version) = (progress, catalog_version);
+                        }
                         Ok(Err(error)) => {
                             tracing::info!(owner = %name, %error, "an evaluation of watches will be repeated");
                             state.inputs = None;

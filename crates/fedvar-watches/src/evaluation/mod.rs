@@ -1,6 +1,7 @@
 //! Evaluates the watches of one owner at the sites that have changed.
 
 mod outcomes;
+mod queries;
 mod reads;
 mod records;
 
@@ -15,9 +16,11 @@ use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_query::{QueryError, SiteOutages};
 use tokio::time::Instant;
 
-use self::reads::FailureCounts;
+use self::queries::BatchResult;
+pub use self::reads::BackgroundRead;
+use self::reads::SiteUsage;
 use crate::Watches;
-use crate::batches::{Batch, plan_batches};
+use crate::batches::{Batch, Member, plan_batches};
 use crate::format::{Baseline, Definition, EvaluationCounters, Kind, Owner, SiteProgress, Status, WatchId};
 use crate::migration::update_transcript;
 use crate::progress::{InputsPool, Progress, SiteInputs, WatchProgress};
@@ -39,6 +42,8 @@ struct Watch {
     is_changed: bool,
     /// Some of its counts are newer than `progress`.
     is_unsettled: bool,
+    /// The first pass has left out a failing site for it.
+    needs_second_pass: bool,
 }
 
 struct Evaluation<'a> {
@@ -48,13 +53,19 @@ struct Evaluation<'a> {
     owner: Owner,
     groups: Vec<Name>,
     /// The current ones, by site number.
-    inputs: Vec<SiteInputs>,
+    inputs: Arc<[SiteInputs]>,
     pool: InputsPool,
+    /// Sorted by ID.
     watches: Vec<Watch>,
     counters: EvaluationCounters,
     progress: Progress,
-    /// By site number.
-    failure_counts: BTreeMap<usize, FailureCounts>,
+    /// By site number, the consecutive failures in this evaluation.
+    failure_counts: BTreeMap<usize, u32>,
+    /// By site number and [`Batch::has_single_variants`].
+    site_usages: BTreeMap<(usize, bool), SiteUsage>,
+    is_second_pass: bool,
+    /// A site has used its time, and further watches need it.
+    has_work_left: bool,
     is_progress_due: bool,
     transaction: RecordTransaction,
     commit_time: Instant,
@@ -66,29 +77,36 @@ fn read_watches(records: &RecordSnapshot, owner: &str, progress: &Progress) -> i
     for record in records.scan_records::<Status>(Kind::Status.for_owner(owner).build(), None) {
         let record = record?;
         let id = WatchId::from_u128(u128::from_be_bytes(*record.key.last_chunk().expect("the key ends with the ID")));
-        let progress = progress.watches.get(&id).cloned().unwrap_or_else(|| WatchProgress {
+        let mut progress = progress.watches.get(&id).cloned().unwrap_or_else(|| WatchProgress {
             inputs: Arc::default(),
             failed_sites: BTreeMap::new(),
+            reserved_sites: BTreeSet::new(),
+            site_wait: None,
             failed_inputs: None,
             turn_time,
         });
+        progress.reserved_sites.clear();
         let (status, status_version) = (record.value, record.version);
-        watches.push(Watch { id, status, status_version, progress, is_changed: false, is_unsettled: false });
+        watches.push(Watch {
+            id,
+            status,
+            status_version,
+            progress,
+            is_changed: false,
+            is_unsettled: false,
+            needs_second_pass: false,
+        });
     }
     Ok(watches)
 }
 
 /// Takes watches from the end of `queue`, and returns those that still exist.
-fn read_page(
-    records: &RecordSnapshot,
-    owner: &str,
-    queue: &mut Vec<(usize, WatchId)>,
-) -> io::Result<Vec<(usize, Definition)>> {
+fn read_page(records: &RecordSnapshot, owner: &str, queue: &mut Vec<WatchId>) -> io::Result<Vec<Definition>> {
     let (mut page, mut size) = (Vec::new(), 0);
-    while let Some((index, id)) = queue.pop_if(|_| size < MAX_PAGE_SIZE) {
+    while let Some(id) = queue.pop_if(|_| size < MAX_PAGE_SIZE) {
         let Some(definition) = read_definition(records, owner, id)? else { continue };
         size += definition.measure_size();
-        page.push((index, definition));
+        page.push(definition);
     }
     Ok(page)
 }
@@ -105,13 +123,13 @@ impl Watches {
         let read = move |records: &RecordSnapshot| {
             let (counters, counters_version) = records.get_record(&Kind::Counters.for_owner(&name).build())?;
             let progress = match earlier_progress.filter(|progress| progress.counters_version == counters_version) {
-                Some(progress) => Progress { pending_sites: BTreeSet::new(), ..progress },
+                Some(progress) => {
+                    Progress { pending_sites: BTreeSet::new(), unanswered_sites: BTreeSet::new(), ..progress }
+                }
                 None => Progress {
                     counters_version,
                     sites: records.get_record(&Kind::Progress.for_owner(&name).build())?.0.unwrap_or_default(),
-                    watches: BTreeMap::new(),
-                    pending_sites: BTreeSet::new(),
-                    retry_time: None,
+                    ..Progress::default()
                 },
             };
             Ok((counters.unwrap_or_default(), read_watches(records, &name, &progress)?, progress))
@@ -131,12 +149,15 @@ impl Watches {
             catalog,
             owner,
             groups: groups.clone().unwrap_or_default(),
-            inputs: Vec::new(),
+            inputs: Arc::default(),
             pool: InputsPool::default(),
             watches,
             counters,
             progress,
             failure_counts: BTreeMap::new(),
+            site_usages: BTreeMap::new(),
+            is_second_pass: false,
+            has_work_left: false,
             is_progress_due: false,
             transaction: RecordTransaction::default(),
             commit_time: Instant::now(),
@@ -147,7 +168,8 @@ impl Watches {
         }
         evaluation.load_inputs(&versions);
         evaluation.evaluate_watches().await?;
-        let retry_time = evaluation.watches.iter().filter_map(|watch| watch.progress.get_retry_time()).min();
+        let retry_times = evaluation.watches.iter().filter_map(|watch| watch.progress.get_retry_time());
+        let retry_time = retry_times.chain(evaluation.has_work_left.then(Instant::now)).min();
         let watches = evaluation.watches.into_iter().map(|watch| (watch.id, watch.progress)).collect();
         Ok(Some(Progress { watches, retry_time, ..evaluation.progress }))
     }
@@ -170,13 +192,14 @@ impl Evaluation<'_> {
             self.progress.sites.push(SiteProgress(version.key.clone(), None));
             self.is_progress_due = true;
         }
-        for SiteProgress(key, _) in &self.progress.sites {
+        let build_inputs = |SiteProgress(key, _): &SiteProgress| {
             let version = versions.find_site(key).cloned().unwrap_or_else(|| SiteVersion::new_removed(key).into());
-            self.inputs.push(SiteInputs::new(version, &self.groups));
-        }
+            SiteInputs::new(version, &self.groups)
+        };
+        self.inputs = self.progress.sites.iter().map(build_inputs).collect();
         for watch in self.watches.iter_mut().filter(|watch| !self.progress.watches.contains_key(&watch.id)) {
             let status = &mut watch.status;
-            let sites = (0..).zip(&self.progress.sites).zip(&self.inputs);
+            let sites = (0..).zip(&self.progress.sites).zip(self.inputs.iter());
             watch.progress.inputs = self.pool.share_inputs(sites.map(|((number, stored), inputs)| {
                 let has_counts = status.error.is_none() && status.inspected_sites.contains(number);
                 (has_counts && stored.1 == Some(inputs.fingerprint)).then(|| inputs.clone())
@@ -189,50 +212,98 @@ impl Evaluation<'_> {
         }
     }
 
-    async fn evaluate_watches(&mut self) -> Result<(), QueryError> {
-        let current_inputs = self.pool.share_inputs(self.inputs.iter().cloned().map(Some));
-        let is_due = |Watch { status, progress, .. }: &Watch| match &progress.failed_inputs {
-            Some(inputs) => *inputs != current_inputs || progress.get_retry_time() <= Some(Instant::now()),
-            None => progress.inputs != current_inputs || !status.is_active || status.error.is_some(),
+    fn find_watch_index(&self, id: WatchId) -> Option<usize> {
+        self.watches.binary_search_by_key(&id.to_u128(), |watch| watch.id.to_u128()).ok()
+    }
+
+    fn list_members<'b>(&self, batch: &'b Batch) -> Vec<Member<'b>> {
+        let describe_member = |(index, definition): (u32, &'b Definition)| {
+            let entry_index = (batch.0.len() > 1).then_some(index);
+            Some(Member { watch_index: self.find_watch_index(definition.id)?, entry_index, definition })
         };
-        let due_watches = self.watches.iter().enumerate().filter(|(_, watch)| is_due(watch));
-        let mut queue = Vec::from_iter(due_watches.map(|(index, watch)| (index, watch.id)));
-        queue.sort_by_key(|&(index, _)| std::cmp::Reverse((self.watches[index].progress.turn_time, index)));
+        (0..).zip(&batch.0).filter_map(describe_member).collect()
+    }
+
+    /// Returns the batches of `definitions`, of which the last runs first.
+    fn plan_batches(&self, definitions: Vec<Definition>) -> Vec<Batch> {
+        let mut batches = plan_batches(definitions.into_iter().filter_map(|definition| {
+            let watch = &self.watches[self.find_watch_index(definition.id)?];
+            Some((definition, &watch.status, &watch.progress))
+        }));
+        batches.reverse();
+        batches
+    }
+
+    async fn evaluate_watches(&mut self) -> Result<(), QueryError> {
+        let mut batches = Vec::new();
+        for (batch, result) in self.collect_background_reads().await {
+            self.count_failures(&result, true);
+            batches.extend(self.finish_batch(batch, result).await?.into_iter().map(|batch| batch.0));
+        }
+        // The results above can have changed the progress of their watches.
+        for definitions in batches {
+            self.evaluate_batches(self.plan_batches(definitions)).await?;
+        }
+        let current_inputs = self.pool.share_inputs(self.inputs.iter().cloned().map(Some));
+        self.evaluate_due_watches(|Watch { status, progress, .. }| match &progress.failed_inputs {
+            Some(inputs) => *inputs != current_inputs || progress.get_retry_time() <= Some(Instant::now()),
+            None => {
+                progress.inputs != current_inputs
+                    || !status.is_active
+                    || status.error.is_some()
+                    || status.warning.is_some()
+            }
+        })
+        .await?;
+        self.is_second_pass = true;
+        self.evaluate_due_watches(|watch| watch.needs_second_pass && watch.progress.failed_inputs.is_none()).await
+    }
+
+    async fn evaluate_due_watches(&mut self, is_due: impl Fn(&Watch) -> bool) -> Result<(), QueryError> {
+        let mut due_watches = Vec::from_iter(self.watches.iter().filter(|watch| is_due(watch)));
+        due_watches.sort_by_key(|watch| watch.progress.turn_time);
+        let mut queue = Vec::from_iter(due_watches.into_iter().rev().map(|watch| watch.id));
         while !queue.is_empty() {
             let owner = self.owner.name.clone();
             let read = move |records: &RecordSnapshot| Ok((read_page(records, &owner, &mut queue)?, queue));
             let (page, rest) = self.service.ledger.read_records(read).await?;
             queue = rest;
-            let mut batches = plan_batches(page.into_iter().map(|(index, definition)| {
-                (index, definition, &self.watches[index].status, &self.watches[index].progress)
-            }));
-            while let Some(mut batch) = batches.pop_front() {
-                match self.read_sites(&batch).await {
-                    Ok(result) => self.record_result(&batch, result).await?,
-                    // Halving finds the watches that fail by themselves.
-                    Err(error) if batch.0.len() > 1 && !error.is_transient() => {
-                        batches.push_front(Batch(batch.0.split_off(batch.0.len() / 2)));
-                        batches.push_front(batch);
-                    }
-                    Err(error) => {
-                        let (engine, definition) = (&self.service.engine, &mut batch.0[0].1);
-                        if error.code == "unknown_transcript"
-                            && let Some(request) =
-                                update_transcript(engine, definition, self.build_principal(), &self.catalog).await
-                        {
-                            definition.request = Some(request.into());
-                            batches.push_front(batch);
-                        } else {
-                            self.record_error(&batch, error);
-                        }
-                    }
-                }
-                if self.commit_time.elapsed() >= COMMIT_INTERVAL {
-                    self.commit_changes().await?;
-                }
-                tokio::task::consume_budget().await;
-            }
+            self.evaluate_batches(self.plan_batches(page)).await?;
         }
         self.commit_changes().await
+    }
+
+    async fn evaluate_batches(&mut self, mut batches: Vec<Batch>) -> Result<(), QueryError> {
+        while let Some(batch) = batches.pop() {
+            if let Some((batch, result)) = self.read_sites(batch).await {
+                self.count_failures(&result, false);
+                batches.extend(self.finish_batch(batch, result).await?);
+            }
+            if self.commit_time.elapsed() >= COMMIT_INTERVAL {
+                self.commit_changes().await?;
+            }
+            tokio::task::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// Returns the batches that must run in its place, of which the last runs first.
+    async fn finish_batch(&mut self, mut batch: Batch, mut result: BatchResult) -> Result<Vec<Batch>, QueryError> {
+        let Some(error) = result.query_error.take() else {
+            return self.record_result(&batch, result).await.map(|()| Vec::new());
+        };
+        // Halving finds the watches that fail by themselves.
+        if batch.0.len() > 1 && !error.is_transient() {
+            return Ok(vec![Batch(batch.0.split_off(batch.0.len() / 2)), batch]);
+        }
+        if error.code == "unknown_transcript"
+            && let Some(request) =
+                update_transcript(&self.service.engine, &batch.0[0], self.build_principal(), &self.catalog).await
+        {
+            batch.0[0].request = Some(request.into());
+            return Ok(vec![batch]);
+        }
+        self.record_error(&batch, &result.inputs, error);
+        Ok(Vec::new())
     }
 }

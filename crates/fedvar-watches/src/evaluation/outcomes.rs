@@ -1,72 +1,143 @@
 //! Turns the result of a batch into the progress and the status of its watches.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use fedvar_api::query::{QueryFailure, QueryRequest};
+use fedvar_protocol::catalog::Catalog;
 use fedvar_query::{FailureClass, QueryError};
 use tokio::time::Instant;
 
-use super::Evaluation;
-use super::reads::BatchResult;
-use crate::batches::Batch;
-use crate::progress::get_site_inputs;
+use super::queries::BatchResult;
+use super::{Evaluation, Watch};
+use crate::batches::{Batch, depends_on_all_sites};
+use crate::progress::{SiteInputs, WatchInputs, get_site_inputs};
+
+/// A watch that waits this long for its turn at a site gets a warning. Another evaluation follows within 30 s.
+const MAX_SILENT_WAIT: Duration = Duration::from_secs(30);
+
+/// Returns the warning of a watch whose `sites` or `datasets` the catalog no longer has.
+fn check_selection(request: &QueryRequest, catalog: &Catalog) -> Option<QueryFailure> {
+    let is_lost = |ids: &Option<Vec<String>>, exists: &dyn Fn(&str) -> bool| {
+        ids.as_ref().is_some_and(|ids| !ids.iter().any(|id| exists(id)))
+    };
+    let (code, field) = if is_lost(&request.sites, &|id| catalog.sites.contains_key(id)) {
+        ("unknown_site", "sites")
+    } else if is_lost(&request.datasets, &|id| catalog.datasets.contains_key(id)) {
+        ("unknown_dataset", "datasets")
+    } else {
+        return None;
+    };
+    Some(QueryFailure { code: code.into(), message: format!("no entry of {field} is registered any longer") })
+}
+
+/// Returns why `watch` misses events after `result`, although its query does not fail.
+fn describe_gaps(watch: &Watch, request: &QueryRequest, result: &BatchResult) -> Option<QueryFailure> {
+    let find_site = |is_selected: &dyn Fn(usize, FailureClass) -> bool| {
+        let site = result.unanswered_sites.iter().find(|&(&number, &class)| is_selected(number, class));
+        site.map(|(&number, _)| result.get_site_id(number))
+    };
+    let is_needed = |_, class| depends_on_all_sites(request) && class != FailureClass::Skipped;
+    let is_slow = |number, class| class == FailureClass::Unfinished && watch.progress.get_unfinished_count(number) > 0;
+    let site_wait = watch.progress.site_wait.as_ref().filter(|_| watch.status.is_active);
+    let (code, message) = if let Some(id) = find_site(&is_needed) {
+        let message =
+            format!("max_carrier_frequency needs all sites, so no site gives an event until site {id} answers");
+        ("incomplete_sites", message)
+    } else if let Some(id) = find_site(&is_slow) {
+        ("incomplete_sites", format!("site {id} has repeatedly not answered in time, and gives no event until it does"))
+    } else if let Some((id, _)) = site_wait.filter(|(_, start_time)| start_time.elapsed() >= MAX_SILENT_WAIT) {
+        (
+            "incomplete_sites",
+            format!("the events of site {id} are late, because it is answering the owner's other watches"),
+        )
+    } else {
+        let id = result.unusable_ids.first()?;
+        (
+            "unusable_dataset",
+            format!("dataset {id} cannot be read, and gives no event until it can; a query names the cause"),
+        )
+    };
+    Some(QueryFailure { code: code.into(), message })
+}
 
 impl Evaluation<'_> {
     /// Stores the counts of the sites that have answered. An error is that of the ledger.
     pub(super) async fn record_result(&mut self, batch: &Batch, result: BatchResult) -> Result<(), QueryError> {
-        let BatchResult {
-            sites,
-            findings,
-            unanswered_sites,
-            failed_sites,
-            unfinished_sites,
-            unusable_ids,
-            error,
-            warning,
-        } = result;
-        let error = error.map(Into::into);
-        let mut progress = self.watches[batch.0[0].0].progress.clone();
-        let mut inputs =
-            Vec::from_iter((0..self.inputs.len()).map(|number| get_site_inputs(&progress.inputs, number).cloned()));
-        for site in sites.iter().filter(|site| !unanswered_sites.contains_key(&site.number)) {
+        let (request, members) = (batch.0[0].build_request(), self.list_members(batch));
+        let is_void = depends_on_all_sites(&request) && !result.unanswered_sites.is_empty();
+        let mut new_inputs = BTreeMap::new();
+        for site in result.iter_answering_sites().filter(|_| !is_void) {
             if site.is_affected {
-                self.record_counts(batch, site, &findings, &unusable_ids).await?;
+                self.record_counts(&members, site, &result).await?;
             }
-            inputs[site.number] =
-                Some(self.inputs[site.number].without_datasets(&unusable_ids, &site.reduced_ids, &self.groups));
-            progress.failed_sites.remove(&site.number);
+            let inputs =
+                result.inputs[site.number].without_datasets(&result.unusable_ids, &site.reduced_ids, &self.groups);
+            new_inputs.insert(site.number, inputs);
         }
-        for number in failed_sites {
-            let failure = progress.failed_sites.entry(number).or_default();
-            failure.fingerprint = self.inputs[number].fingerprint;
-            failure.unfinished_count += u32::from(unfinished_sites.contains(&number));
-        }
-        (progress.inputs, progress.failed_inputs) = (self.pool.share_inputs(inputs.into_iter()), None);
-        let has_class = |class| unanswered_sites.values().any(|&other| other == class);
-        if !has_class(FailureClass::Skipped) {
-            progress.turn_time = Instant::now();
-        }
-        let is_active = !has_class(FailureClass::Skipped) && !has_class(FailureClass::Unfinished);
-        for &(index, _) in &batch.0 {
-            let watch = &mut self.watches[index];
-            watch.is_changed |= (is_active && !watch.status.is_active) || watch.status.error != error;
-            watch.status.error.clone_from(&error);
-            watch.status.is_active |= is_active;
-            if warning.is_some() || !has_class(FailureClass::Skipped) {
-                watch.is_changed |= watch.status.warning != warning;
-                watch.status.warning.clone_from(&warning);
+        let failures = BTreeSet::from_iter(
+            result.responses.iter().filter(|(_, class)| class.is_some()).map(|&(number, _)| number),
+        );
+        for &number in result.unanswered_sites.keys().chain(&failures) {
+            if !result.inputs[number].version.is_paused {
+                let id = result.get_site_id(number);
+                let class = result.unanswered_sites.get(&number).filter(|&&class| class != FailureClass::UnusableData);
+                self.progress.pending_sites.insert(id.clone());
+                self.progress.unanswered_sites.extend(class.map(|_| id.clone()));
             }
-            (watch.progress, watch.is_unsettled) = (progress.clone(), false);
+        }
+        let has_class = |class| result.unanswered_sites.values().any(|&other| other == class);
+        let (is_whole, error) = (!has_class(FailureClass::Skipped), result.site_error.clone().map(Into::into));
+        let is_active = is_whole && !has_class(FailureClass::Unfinished);
+        let (selection_warning, turn_time) = (check_selection(&request, &self.catalog), Instant::now());
+        // Those of the previous member before and after, which are usually those of all.
+        let mut replacement: Option<(WatchInputs, WatchInputs)> = None;
+        for member in members {
+            let watch = &mut self.watches[member.watch_index];
+            let warning = describe_gaps(watch, &request, &result).or_else(|| selection_warning.clone());
+            let Watch { status, progress, .. } = watch;
+            replacement.take_if(|(earlier, _)| !WatchInputs::ptr_eq(earlier, &progress.inputs));
+            let (_, inputs) = replacement.get_or_insert_with(|| {
+                let get_inputs =
+                    |number| new_inputs.get(&number).or(get_site_inputs(&progress.inputs, number)).cloned();
+                (progress.inputs.clone(), self.pool.share_inputs((0..self.inputs.len()).map(get_inputs)))
+            });
+            (progress.inputs, progress.failed_inputs) = (inputs.clone(), None);
+            progress.failed_sites.retain(|number, _| !new_inputs.contains_key(number));
+            for &number in &failures {
+                let failure = progress.failed_sites.entry(number).or_default();
+                failure.fingerprint = result.inputs[number].fingerprint;
+                failure.unfinished_count +=
+                    u32::from(result.unanswered_sites.get(&number) == Some(&FailureClass::Unfinished));
+            }
+            if is_whole {
+                progress.turn_time = turn_time;
+            }
+            // A site that was left out can be the cause of the earlier ones.
+            for (stored, current) in [(&mut status.error, &error), (&mut status.warning, &warning)] {
+                if (is_whole || current.is_some()) && stored != current {
+                    (*stored, watch.is_changed) = (current.clone(), true);
+                }
+            }
+            watch.is_changed |= is_active && !status.is_active;
+            status.is_active |= is_active;
+            watch.is_unsettled = false;
         }
         Ok(())
     }
 
-    pub(super) fn record_error(&mut self, batch: &Batch, error: QueryError) {
-        let current_inputs = self.pool.share_inputs(self.inputs.iter().cloned().map(Some));
+    /// `inputs` are those at which the batch's query has failed.
+    pub(super) fn record_error(&mut self, batch: &Batch, inputs: &[SiteInputs], error: QueryError) {
+        let failed_inputs = self.pool.share_inputs(inputs.iter().cloned().map(Some));
         if error.is_transient() {
-            self.progress.pending_sites.extend(self.inputs.iter().map(|inputs| inputs.version.key.0.clone()));
+            let ids = inputs.iter().map(|inputs| inputs.version.key.0.clone());
+            self.progress.pending_sites.extend(ids.clone());
+            self.progress.unanswered_sites.extend(ids);
         }
-        for &(index, _) in &batch.0 {
-            let watch = &mut self.watches[index];
+        for member in self.list_members(batch) {
+            let watch = &mut self.watches[member.watch_index];
             watch.progress.turn_time = Instant::now();
-            watch.progress.failed_inputs = (!error.is_transient()).then(|| current_inputs.clone());
+            watch.progress.failed_inputs = (!error.is_transient()).then(|| failed_inputs.clone());
             if !matches!(error.code, "busy" | "no_quorum") {
                 let failure = Some(error.clone().into());
                 watch.is_changed |= watch.status.error != failure;

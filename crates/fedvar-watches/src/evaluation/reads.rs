@@ -1,244 +1,198 @@
-//! Runs the query of one batch of watches, at the sites that are due and can be asked.
+//! Decides which due sites a batch asks now, so that no slow site and no long query delays the owner's other events.
+//!
+//! A long query goes on in the background, and a later evaluation records it. Each site has a share of an evaluation's
+//! time and of those queries, and the failing sites are asked after the others.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::panic::AssertUnwindSafe;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use fedvar_api::query::{QueryFailure, QueryRequest};
-use fedvar_protocol::Name;
-use fedvar_protocol::catalog::Catalog;
-use fedvar_query::{ErrorKind, FailureClass, Findings, QueryError, Subquery};
+use fedvar_api::query::QueryRequest;
+use fedvar_query::FailureClass;
 use futures::FutureExt;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Evaluation;
-use crate::batches::{Batch, DueSite, depends_on_all_sites, list_due_sites};
-use crate::progress::{WatchInputs, WatchProgress};
-use crate::sites::list_erased_sites;
+use super::queries::{BatchQuery, BatchResult};
+use crate::batches::{Batch, depends_on_all_sites, list_due_sites};
+use crate::progress::{SiteInputs, WatchInputs};
 
 /// After this many consecutive failures of a site, one evaluation leaves its further ones to the next.
 const MAX_FAILURE_COUNT: u32 = 3;
-/// How often one batch halves the datasets of a site. That finds four unusable ones among 256.
-const MAX_DIVISION_COUNT: u32 = 32;
-/// Each query for which a site has lacked time multiplies the watch's next timeout by this.
-const TIMEOUT_FACTOR: u32 = 4;
+/// An evaluation waits this long for a batch.
+const MAX_FOREGROUND_DURATION: Duration = Duration::from_secs(3);
+/// The limits of one [`SiteUsage`].
+const MAX_SITE_DURATION: Duration = Duration::from_secs(10);
+const MAX_SITE_BACKGROUND_COUNT: usize = 2;
 
-/// The consecutive failures of one site in one evaluation.
+/// What one evaluation spends on a site, either for single variants or for the other watches, which can be far longer.
 #[derive(Clone, Copy, Default)]
-pub(super) struct FailureCounts {
-    all: u32,
-    /// Each of these has cost a whole timeout.
-    unfinished: u32,
+pub(super) struct SiteUsage {
+    duration: Duration,
+    background_count: usize,
 }
 
-/// What a batch has of its due sites.
-#[derive(Default)]
-pub(super) struct BatchResult {
-    pub sites: Vec<DueSite>,
-    pub findings: Findings,
-    /// By number, the sites whose counts stay as they are, each with its failure or with that of a site that it needs.
-    pub unanswered_sites: BTreeMap<usize, FailureClass>,
-    /// The numbers of the sites that were asked and have failed, in any dataset.
-    pub failed_sites: BTreeSet<usize>,
-    /// Those of them that have lacked time.
-    pub unfinished_sites: BTreeSet<usize>,
-    /// The datasets whose counts stay as they are, although their site's other datasets can have answered.
-    pub unusable_ids: BTreeSet<Name>,
-    /// That of a site that is too slow for the query.
-    pub error: Option<QueryError>,
-    /// Why the watches miss events at a site that is up.
-    pub warning: Option<QueryFailure>,
+/// Dropping it ends its queries.
+pub struct BackgroundRead {
+    batch: Batch,
+    inputs: Arc<[SiteInputs]>,
+    /// The sites whose counts only this read can replace.
+    site_numbers: Vec<usize>,
+    task: AbortOnDropHandle<BatchResult>,
 }
 
-/// What one query reads: the number and some datasets of each site.
-type Reads = Vec<(usize, Vec<Name>)>;
-
-/// Returns the warning of a watch whose `sites` or `datasets` the catalog no longer has.
-fn check_selection(request: &QueryRequest, catalog: &Catalog) -> Option<QueryFailure> {
-    let is_lost = |ids: &Option<Vec<String>>, exists: &dyn Fn(&str) -> bool| {
-        ids.as_ref().is_some_and(|ids| !ids.iter().any(|id| exists(id)))
-    };
-    let (code, field) = if is_lost(&request.sites, &|id| catalog.sites.contains_key(id)) {
-        ("unknown_site", "sites")
-    } else if is_lost(&request.datasets, &|id| catalog.datasets.contains_key(id)) {
-        ("unknown_dataset", "datasets")
-    } else {
-        return None;
-    };
-    Some(QueryFailure { code: code.into(), message: format!("no entry of {field} is registered any longer") })
+impl BackgroundRead {
+    pub fn is_finished(&self) -> bool {
+        self.task.is_finished()
+    }
 }
 
 impl Evaluation<'_> {
-    fn get_site_id(&self, number: usize) -> &Name {
-        &self.inputs[number].version.key.0
-    }
-
-    /// Returns why a site is not to be asked now, for a watch that it `has_failed` before.
-    fn find_obstacle(&self, number: usize, has_failed: bool) -> Option<FailureClass> {
-        let (id, counts) = (self.get_site_id(number), self.failure_counts.get(&number).copied().unwrap_or_default());
-        if (if has_failed { counts.all } else { counts.unfinished }) >= MAX_FAILURE_COUNT && self.outages.can_ask(id) {
-            return Some(FailureClass::Skipped);
+    /// Returns the results of the background reads that have ended, and reserves the sites of the others.
+    pub(super) async fn collect_background_reads(&mut self) -> Vec<(Batch, BatchResult)> {
+        let mut results = Vec::new();
+        for read in std::mem::take(&mut self.progress.background_reads) {
+            let is_valid = |&number: &usize| {
+                let (earlier, current) = (&read.inputs[number], &self.inputs[number]);
+                earlier.version.key == current.version.key && earlier.groups_fingerprint == current.groups_fingerprint
+            };
+            if !read.site_numbers.iter().all(is_valid) || self.list_members(&read.batch).is_empty() {
+                continue;
+            }
+            if !read.is_finished() {
+                self.keep_background_read(read);
+            } else if let Ok(result) = read.task.await {
+                results.push((read.batch, result));
+            }
         }
-        let is_down = self.inputs[number].version.is_paused
-            || !self.outages.list_blocked_sites(std::slice::from_ref(id)).is_empty();
-        is_down.then_some(FailureClass::Outage)
+        results
     }
 
-    /// An error is that of the batch's query.
-    pub(super) async fn read_sites(&mut self, batch: &Batch) -> Result<BatchResult, QueryError> {
-        let (request, watch) = (batch.build_request(), &self.watches[batch.0[0].0]);
-        let (catalog, is_interdependent) = ((&*self.catalog, &self.groups[..]), depends_on_all_sites(&request));
-        let mut sites = list_due_sites(&request, &watch.progress.inputs, &self.inputs, catalog);
+    fn keep_background_read(&mut self, read: BackgroundRead) {
+        for &number in &read.site_numbers {
+            self.site_usages.entry((number, read.batch.has_single_variants())).or_default().background_count += 1;
+        }
+        for member in self.list_members(&read.batch) {
+            self.watches[member.watch_index].progress.reserved_sites.extend(&read.site_numbers);
+        }
+        self.progress
+            .unanswered_sites
+            .extend(read.site_numbers.iter().map(|&number| read.inputs[number].version.key.0.clone()));
+        self.progress.background_reads.push(read);
+    }
+
+    /// A site that fails a background read for its data is left alone for this evaluation, like one that fails at once.
+    pub(super) fn count_failures(&mut self, result: &BatchResult, is_from_background: bool) {
+        for &(number, class) in &result.responses {
+            let count = self.failure_counts.entry(number).or_default();
+            *count = match class {
+                None => 0,
+                Some(FailureClass::UnusableData) if is_from_background => MAX_FAILURE_COUNT,
+                Some(_) => *count + 1,
+            };
+            match class {
+                Some(FailureClass::Outage | FailureClass::Unfinished) => self.progress.failing_sites.insert(number),
+                _ => self.progress.failing_sites.remove(&number),
+            };
+        }
+    }
+
+    /// Returns the due sites of `batch` with the obstacle of each that is not to be asked now, and whether the query
+    /// checks the values of `people`.
+    fn select_sites(&mut self, batch: &Batch, request: &QueryRequest) -> (BatchResult, bool) {
+        let members = self.list_members(batch);
+        let watch = &self.watches[members[0].watch_index];
+        let (catalog, progress) = ((&*self.catalog, &self.groups[..]), &watch.progress);
+        let mut sites = list_due_sites(request, &progress.inputs, &self.inputs, catalog);
         // A misspelled value fails a watch as it fails a query. Later, a value can vanish and return.
         let checks_people_values = request.people.is_some() && !watch.status.has_answer();
-        let asks_all_sites = (is_interdependent || checks_people_values) && sites.iter().any(|site| site.is_affected);
+        let asks_all_sites =
+            (depends_on_all_sites(request) || checks_people_values) && sites.iter().any(|site| site.is_affected);
         if asks_all_sites {
-            sites = list_due_sites(&request, &WatchInputs::default(), &self.inputs, catalog);
+            sites = list_due_sites(request, &WatchInputs::default(), &self.inputs, catalog);
         }
-        let mut obstacles = BTreeMap::new();
-        for number in sites.iter().filter(|site| !site.read_ids.is_empty()).map(|site| site.number) {
-            let failure = watch.progress.failed_sites.get(&number);
-            let has_failed = failure.is_some_and(|failure| failure.fingerprint == self.inputs[number].fingerprint);
-            if has_failed || !asks_all_sites {
-                obstacles.extend(self.find_obstacle(number, has_failed).map(|class| (number, class)));
+        let reserved_numbers =
+            sites.iter().map(|site| site.number).filter(|number| progress.reserved_sites.contains(number));
+        let mut obstacles = BTreeMap::from_iter(reserved_numbers.map(|number| (number, FailureClass::Skipped)));
+        let (mut awaited_site, mut needs_second_pass) = (None, false);
+        let read_sites = sites.iter().filter(|site| !site.read_ids.is_empty());
+        for number in read_sites.map(|site| site.number).filter(|number| !progress.reserved_sites.contains(number)) {
+            let (SiteInputs { version, fingerprint, .. }, outages) = (&self.inputs[number], self.outages);
+            let has_failed =
+                progress.failed_sites.get(&number).is_some_and(|failure| failure.fingerprint == *fingerprint);
+            let (id, can_omit) = (&version.key.0, has_failed || !asks_all_sites);
+            let usage = self.site_usages.get(&(number, batch.has_single_variants())).copied().unwrap_or_default();
+            let class = if can_omit && (version.is_paused || !outages.can_ask(id)) {
+                FailureClass::Outage
+            } else if !self.is_second_pass && self.progress.failing_sites.contains(&number) {
+                needs_second_pass = true;
+                FailureClass::Skipped
+            } else if has_failed && self.failure_counts.get(&number).is_some_and(|&count| count >= MAX_FAILURE_COUNT) {
+                FailureClass::Skipped
+            } else if usage.duration >= MAX_SITE_DURATION || usage.background_count >= MAX_SITE_BACKGROUND_COUNT {
+                // The end of a background read makes the owner due too.
+                self.has_work_left |= usage.background_count < MAX_SITE_BACKGROUND_COUNT;
+                awaited_site = Some(id.clone());
+                FailureClass::Skipped
+            } else if can_omit && !outages.list_blocked_sites(std::slice::from_ref(id)).is_empty() {
+                FailureClass::Outage
+            } else {
+                continue;
+            };
+            obstacles.insert(number, class);
+        }
+        if asks_all_sites && (needs_second_pass || awaited_site.is_some()) {
+            sites.iter().for_each(|site| _ = obstacles.entry(site.number).or_insert(FailureClass::Skipped));
+        }
+        for member in members {
+            let watch = &mut self.watches[member.watch_index];
+            watch.needs_second_pass |= needs_second_pass;
+            if awaited_site.is_some() || !needs_second_pass {
+                let start_time = watch.progress.site_wait.take().map_or_else(Instant::now, |(_, time)| time);
+                watch.progress.site_wait = awaited_site.clone().map(|id| (id, start_time));
             }
         }
-        let mut result = BatchResult { sites, unanswered_sites: obstacles, ..BatchResult::default() };
-        if !is_interdependent || result.unanswered_sites.is_empty() {
-            let checks_people_values = checks_people_values && result.unanswered_sites.is_empty();
-            self.ask_sites((batch, &request), checks_people_values, &mut result).await?;
-        }
-        let numbers = result.unanswered_sites.keys().chain(&result.failed_sites);
-        for version in numbers.map(|&number| &self.inputs[number].version).filter(|version| !version.is_paused) {
-            self.progress.pending_sites.insert(version.key.0.clone());
-        }
-        let gap = self.describe_gaps(&result, &self.watches[batch.0[0].0].progress, is_interdependent);
-        result.warning = gap.or_else(|| check_selection(&request, &self.catalog));
-        if let Some(&class) = result.unanswered_sites.values().next().filter(|_| is_interdependent) {
-            result.sites.iter().for_each(|site| _ = result.unanswered_sites.entry(site.number).or_insert(class));
-        }
-        Ok(result)
+        let (catalog, inputs) = (self.catalog.clone(), self.inputs.clone());
+        let checks_people_values = checks_people_values && obstacles.is_empty();
+        (
+            BatchResult { catalog, inputs, sites, unanswered_sites: obstacles, ..BatchResult::default() },
+            checks_people_values,
+        )
     }
 
-    fn describe_gaps(
-        &self,
-        result: &BatchResult,
-        progress: &WatchProgress,
-        is_interdependent: bool,
-    ) -> Option<QueryFailure> {
-        let mut awaited_sites = result.unanswered_sites.iter().filter(|(_, class)| **class != FailureClass::Skipped);
-        let (code, message) = if let Some((&number, _)) = awaited_sites.next().filter(|_| is_interdependent) {
-            let id = self.get_site_id(number);
-            (
-                "incomplete_sites",
-                format!("max_carrier_frequency needs all sites, so no site gives an event until site {id} answers"),
-            )
-        } else if let Some(&number) =
-            result.unfinished_sites.iter().find(|&&number| progress.get_unfinished_count(number) > 0)
-        {
-            let id = self.get_site_id(number);
-            (
-                "incomplete_sites",
-                format!("site {id} has repeatedly not answered in time, and gives no event until it does"),
-            )
-        } else {
-            let id = result.unusable_ids.first()?;
-            (
-                "unusable_dataset",
-                format!("dataset {id} cannot be read, and gives no event until it can; a query names the cause"),
-            )
+    /// Returns `None` if the read goes on in the background.
+    pub(super) async fn read_sites(&mut self, batch: Batch) -> Option<(Batch, BatchResult)> {
+        let request = batch.build_request();
+        let (result, checks_people_values) = self.select_sites(&batch, &request);
+        let site_numbers = Vec::from_iter(result.iter_answering_sites().map(|site| site.number));
+        let query = BatchQuery {
+            service: self.service.clone(),
+            principal: self.build_principal(),
+            request,
+            expected_variants: batch.list_unpinned_variants(),
+            checks_people_values,
+            failed_sites: self.watches[self.list_members(&batch)[0].watch_index].progress.failed_sites.clone(),
+            result,
         };
-        Some(QueryFailure { code: code.into(), message })
-    }
-
-    /// Halves a query that fails for a slow site or for an unusable dataset, so that the others answer without it.
-    async fn ask_sites(
-        &mut self,
-        (batch, request): (&Batch, &QueryRequest),
-        mut checks_people_values: bool,
-        result: &mut BatchResult,
-    ) -> Result<(), QueryError> {
-        let sites = result.sites.iter().filter(|site| !site.read_ids.is_empty());
-        let mut queue = vec![Reads::from_iter(sites.map(|site| (site.number, site.read_ids.clone())))];
-        let (can_divide, mut division_counts) = (!depends_on_all_sites(request), BTreeMap::<usize, u32>::new());
-        while let Some(mut reads) = queue.pop() {
-            reads.retain(|(number, _)| !result.unanswered_sites.contains_key(number));
-            if reads.is_empty() {
-                continue;
-            }
-            let progress = &self.watches[batch.0[0].0].progress;
-            let unfinished_counts = reads.iter().map(|&(number, _)| progress.get_unfinished_count(number));
-            let subquery = Subquery {
-                timeout_factor: TIMEOUT_FACTOR.saturating_pow(unfinished_counts.max().unwrap_or(0)),
-                request: request.clone(),
-                principal: self.build_principal(),
-                dataset_ids: reads.iter().flat_map(|(_, ids)| ids.iter().cloned()).collect(),
-                checks_people_values: std::mem::take(&mut checks_people_values),
-                expected_variants: batch.list_unpinned_variants(),
-            };
-            let failures = match self.run_query(subquery, &reads, &mut result.findings).await {
-                Err(error) if error.code == "plan_too_large" && can_divide => {
-                    if let [(number, _)] = reads[..] {
-                        result.unanswered_sites.insert(number, FailureClass::UnusableData);
-                        result.error = Some(error);
-                    } else {
-                        queue.extend([reads.split_off(reads.len() / 2), reads]);
-                    }
-                    continue;
-                }
-                failures => failures?,
-            };
-            for (number, mut ids) in reads {
-                let Some(&class) = failures.get(&number) else { continue };
-                result.failed_sites.extend((class != FailureClass::Skipped).then_some(number));
-                result.unfinished_sites.extend((class == FailureClass::Unfinished).then_some(number));
-                let division_count = division_counts.entry(number).or_default();
-                if class != FailureClass::UnusableData || !can_divide {
-                    result.unanswered_sites.insert(number, class);
-                } else if ids.len() > 1 && *division_count < MAX_DIVISION_COUNT {
-                    *division_count += 1;
-                    queue.extend([ids.split_off(ids.len() / 2), ids].map(|ids| vec![(number, ids)]));
-                } else {
-                    result.unusable_ids.extend(ids);
-                }
+        let (mut query, start_time) = (query.compute_result().boxed(), Instant::now());
+        let result = match timeout(MAX_FOREGROUND_DURATION, &mut query).await {
+            Ok(result) => Ok(result),
+            Err(_) => match self.service.background_permits.clone().try_acquire_owned() {
+                Ok(permit) => Err(tokio::spawn(query.inspect(move |_| drop(permit)))),
+                Err(_) => Ok(query.await),
+            },
+        };
+        for &number in &site_numbers {
+            self.site_usages.entry((number, batch.has_single_variants())).or_default().duration += start_time.elapsed();
+        }
+        match result {
+            Ok(result) => return Some((batch, result)),
+            Err(task) => {
+                let (inputs, task) = (self.inputs.clone(), AbortOnDropHandle::new(task));
+                self.keep_background_read(BackgroundRead { batch, inputs, site_numbers, task });
             }
         }
-        Ok(())
-    }
-
-    /// Adds the query's findings to `all_findings`, and returns by number the sites of `reads` that have not answered.
-    async fn run_query(
-        &mut self,
-        subquery: Subquery,
-        reads: &Reads,
-        all_findings: &mut Findings,
-    ) -> Result<BTreeMap<usize, FailureClass>, QueryError> {
-        let query = AssertUnwindSafe(self.service.engine.run_subquery(subquery, &self.catalog)).catch_unwind();
-        let message = "the evaluation failed with an internal error; see the coordinator's log";
-        let findings =
-            query.await.unwrap_or_else(|_| Err(QueryError::new(ErrorKind::Internal, "internal", message)))?;
-        // A query that meets a replaced dataset is planned again, on a catalog that is not this evaluation's.
-        let latest_versions = (findings.catalog_version != self.catalog.version).then(|| {
-            let ledger = &self.service.ledger;
-            self.service.versions.get_versions(&ledger.get_local_catalog(), list_erased_sites(ledger))
-        });
-        let mut failures = BTreeMap::new();
-        for &(number, _) in reads {
-            let (version, counts) = (&self.inputs[number].version, self.failure_counts.entry(number).or_default());
-            if let Some(&class) = findings.failed_sites.get(&version.key.0) {
-                counts.all += 1;
-                counts.unfinished += u32::from(class == FailureClass::Unfinished);
-                self.outages.record_failure(&version.key.0, class);
-                failures.insert(number, class);
-                continue;
-            }
-            if findings.queried_sites.contains(&version.key.0) {
-                *counts = FailureCounts::default();
-                self.outages.record_answer(&version.key.0);
-            }
-            if latest_versions.as_ref().is_some_and(|latest| latest.find_site(&version.key) != Some(version)) {
-                failures.insert(number, FailureClass::Skipped);
-            }
-        }
-        all_findings.datasets.extend(findings.datasets);
-        Ok(failures)
+        None
     }
 }

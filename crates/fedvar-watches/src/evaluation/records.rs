@@ -6,17 +6,19 @@ use std::io;
 use fedvar_api::watch::WatchEvent;
 use fedvar_ledger::{RecordSnapshot, RecordTransaction};
 use fedvar_protocol::Name;
-use fedvar_query::{ErrorKind, Finding, Findings, QueryError};
+use fedvar_query::{ErrorKind, Finding, QueryError};
 use tokio::time::Instant;
 
 use super::Evaluation;
-use crate::batches::{Batch, DueSite};
+use super::queries::BatchResult;
+use crate::batches::{DueSite, Member};
 use crate::counts::{DatasetCounts, EntryFindings, Rise, SiteCounts};
 use crate::events::format_event_id;
 use crate::format::{
     Definition, Kind, Notification, SiteKey, SiteProgress, StoredEvent, UnseenWithdrawal, format_time,
 };
 use crate::progress::find_common_fingerprints;
+use crate::sites::SiteVersion;
 use crate::store::{MAX_REMOVAL_COUNT, remove_event};
 
 const MAX_TRANSACTION_SIZE: usize = 256 << 10;
@@ -73,18 +75,18 @@ impl Evaluation<'_> {
         Ok(())
     }
 
-    /// Replaces the counts of the outdated datasets of `site` by `findings`, for each watch of `batch`. Those of
-    /// `unusable_ids` stay.
+    /// Replaces the counts of the outdated datasets of `site` by those of `result`, for each of `members`. Those of
+    /// the unusable datasets stay.
     pub(super) async fn record_counts(
         &mut self,
-        batch: &Batch,
+        members: &[Member<'_>],
         site: &DueSite,
-        findings: &Findings,
-        unusable_ids: &BTreeSet<Name>,
+        result: &BatchResult,
     ) -> Result<(), QueryError> {
-        let (number, version) = (site.number as u32, self.inputs[site.number].version.clone());
+        let BatchResult { catalog, inputs, findings, unusable_ids, .. } = result;
+        let (number, version) = (site.number as u32, &inputs[site.number].version);
         let build_key = move |id| Kind::Counts.for_watch(id).with_number(number).build();
-        let watches = batch.0.iter().map(|&(index, _)| &self.watches[index]);
+        let watches = members.iter().map(|member| &self.watches[member.watch_index]);
         let ids = Vec::from_iter(watches.map(|watch| watch.status.answered_sites.contains(number).then_some(watch.id)));
         let stored_counts: Vec<Option<SiteCounts>> = match ids.iter().any(Option::is_some) {
             true => {
@@ -98,16 +100,14 @@ impl Evaluation<'_> {
             false => vec![None; ids.len()],
         };
         let datasets = Vec::from_iter(site.read_ids.iter().filter_map(|id| findings.datasets.get_key_value(id)));
-        let ledger_numbers =
-            self.service.ledger.number_sites(self.catalog.sites.get(&version.key.0).map(|site| &**site));
+        let ledger_numbers = self.service.ledger.number_sites(catalog.sites.get(&version.key.0).map(|site| &**site));
         let is_current = |id: &Name| site.outdated_ids.as_ref().is_some_and(|ids| !ids.contains(id));
         let is_kept = |id: &Name| version.has_dataset(id) && (is_current(id) || unusable_ids.contains(id));
         let unread_ids = Vec::from_iter(site.read_ids.iter().filter(|id| unusable_ids.contains(*id)).cloned());
-        let hides_evidence = |id: &&Name| self.catalog.datasets[*id].hides_uncounted_evidence();
+        let hides_evidence = |id: &&Name| catalog.datasets[*id].hides_uncounted_evidence();
         let hiding_ids = Vec::from_iter(site.read_ids.iter().filter(hides_evidence).cloned());
-        for ((entry_index, (watch_index, definition)), stored) in (0..).zip(&batch.0).zip(stored_counts) {
-            let (entry_index, status) =
-                ((batch.0.len() > 1).then_some(entry_index), &self.watches[*watch_index].status);
+        for (&Member { watch_index, entry_index, definition }, stored) in members.iter().zip(stored_counts) {
+            let status = &self.watches[watch_index].status;
             let mut counts = SiteCounts::from_iter(datasets.iter().map(|&(id, entries)| {
                 let (findings, state) = (select_findings(entries, entry_index), version.get_data_state(id));
                 (id.clone(), DatasetCounts { findings, state })
@@ -117,7 +117,7 @@ impl Evaluation<'_> {
                 counts.keep_hidden_findings(stored.select_datasets(|id| hiding_ids.contains(id)));
             }
             let baseline = status.baseline.as_ref().expect("an evaluation gives each watch a baseline");
-            let is_in_baseline = |id: &Name| baseline.includes_dataset(&self.catalog, id);
+            let is_in_baseline = |id: &Name| baseline.includes_dataset(catalog, id);
             let is_first_answer = |id: &Name| stored.is_none() || status.unread_datasets.contains(id);
             let mut previous = stored.clone().unwrap_or_default();
             previous.add_datasets(counts.select_datasets(|id| is_first_answer(id) && is_in_baseline(id)));
@@ -136,14 +136,17 @@ impl Evaluation<'_> {
             {
                 continue;
             }
-            counts.find_rises(&previous).into_iter().for_each(|rise| self.add_event(definition, site.number, rise));
+            counts
+                .find_rises(&previous)
+                .into_iter()
+                .for_each(|rise| self.add_event(definition, (version, catalog.version), rise));
             if !counts.is_empty() {
                 self.transaction.add_sites(&ledger_numbers);
                 self.transaction.put_record(build_key(definition.id), &counts);
             } else if stored.is_some() {
                 self.transaction.remove_record(build_key(definition.id));
             }
-            let watch = &mut self.watches[*watch_index];
+            let watch = &mut self.watches[watch_index];
             if counts.may_hide_rise(&previous) {
                 let time_ms = self.service.ledger.get_unix_time_ms();
                 watch.status.unseen_withdrawal = Some(UnseenWithdrawal { site: version.key.0.clone(), time_ms });
@@ -161,9 +164,9 @@ impl Evaluation<'_> {
         Ok(())
     }
 
-    fn add_event(&mut self, definition: &Definition, site_number: usize, rise: Rise) {
+    fn add_event(&mut self, definition: &Definition, (site, catalog_version): (&SiteVersion, u64), rise: Rise) {
         let Rise { entry_index, kind, previous_carrier_count, carrier_count, datasets } = rise;
-        let (watch_id, query, site) = (definition.id, &definition.query, &self.inputs[site_number].version);
+        let (watch_id, query) = (definition.id, &definition.query);
         let (owner, time_ms) = (&self.owner.name, self.service.ledger.get_unix_time_ms());
         let number = self.counters.event_count.max(time_ms * EVENT_NUMBERS_PER_MS);
         self.counters.event_count = number + 1;
@@ -178,7 +181,7 @@ impl Evaluation<'_> {
             variant: entries.map(|entries| entries[entry_index as usize].clone()),
             previous_carrier_count,
             carrier_count,
-            catalog_version: self.catalog.version,
+            catalog_version,
         };
         if self.service.webhook_url.is_some() {
             let notification =

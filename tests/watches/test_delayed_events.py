@@ -1,0 +1,71 @@
+"""A slow site delays no event of another site, and a registration waits until its withdrawals are counted."""
+
+import urllib3
+from support.federation import format_snv
+from support.polling import poll_condition, wait_until
+from support.watches import FIRST
+
+
+def count_reads(members, site):
+    return urllib3.request("GET", f"{members.federation.control_urls[site]}/counters").json()["read_count"]
+
+
+def add_slow_dataset(members, token_id):
+    """Gives site b 400 files that take a second each. Returns a client of the user `away`, who had `token_id`."""
+    members.delete_resource(f"tokens/{token_id}")
+    paths = [members.federation.write_vcf(f"P{index}", f"P{index}", [format_snv(300)]) for index in range(400)]
+    members.register_carriers(0, site="b", dataset="slow", files=[{"path": path} for path in paths])
+    members.service.administer("PATCH", "/v1/sites/b", {"max_concurrent_reads": 1})
+    members.federation.set_latency(0.3, "b")
+    read_count = count_reads(members, "b")
+    client, _ = members.create_client("away")
+    wait_until(lambda: count_reads(members, "b") > read_count)
+    return client
+
+
+def test_long_evaluations_delay_no_event_of_another_site(members):
+    """Site b needs over 120 s for each watch. Its third watch has to wait, and says so."""
+    client, token_id = members.create_client("away")
+    for target in ("chr1:50-350", "chr1:50-351", "chr1:50-352", FIRST):
+        members.create_watch(target, client, **{"sites": ["a"]} if target == FIRST else {})
+    client = add_slow_dataset(members, token_id)
+    members.register_carriers(2)
+    assert members.wait_for_events(4, client=client) == [("a", None, 1, 2)] * 4
+    wait_until(lambda: "incomplete_sites" in str(client.list_watches()[2].get("error")), timeout_s=120)
+    members.federation.set_latency(0, "b")
+    assert members.wait_for_events(7, client=client)[4:] == [("b", None, 1, 401)] * 3
+    wait_until(lambda: not any("error" in watch for watch in client.list_watches()))
+
+
+def test_watch_that_is_deleted_during_a_long_evaluation_leaves_the_others_their_entries(members):
+    client, token_id = members.create_client("away")
+    watch_ids = [members.create_watch(f"chr1:{position}:A:G", client) for position in (100, 300, 500)]
+    client = add_slow_dataset(members, token_id)
+    members.register_carriers(2)
+    members.wait_for_events(1, client=client)
+    client.delete_watch(watch_ids[0])
+    members.federation.set_latency(0, "b")
+    assert members.wait_for_events(1, watch_ids[1], client) == [("b", None, 0, 400)]
+    assert len(client.list_watch_events()) == 1
+
+
+def test_registration_waits_for_a_watch_whose_evaluation_has_failed(members):
+    """The old file cannot be read while the new release is validated, which does not need it."""
+    federation, service = members.federation, members.service
+
+    def build_registration(name, *rows):
+        calls = " ".join(["0/0"] + ["0/1"] * (len(rows) - 1))
+        path = federation.write_vcf(name, " ".join(row.split()[0] for row in rows), [format_snv(300, calls)])
+        sheet = federation.write_table(f"{name}.tsv", "sample withdrawn", *rows)
+        fields = {"files": [{"path": path}], "samples_path": sheet.name}
+        return {"site": "a", "assembly": "GRCh38", "whole_genome": True, **fields}
+
+    service.register_resource("datasets/lab", build_registration("old", "P1 no", "P2 no"))
+    members.create_watch("chr1:300:A:G")
+    fault = {"kind": "unavailable", "path_suffix": "old.vcf.gz"}
+    assert urllib3.request("PUT", f"{federation.control_urls['a']}/fault", json=fault).status < 300
+    body = build_registration("new", "P1 no", "P2 yes", "P3 no")
+    service.send_request("PUT", "/v1/datasets/lab?wait=0", body, service.admin_token)
+    assert not poll_condition(lambda: service.administer("GET", "/v1/datasets/lab", None)["state"] == "active", 15)
+    federation.clear_fault()
+    assert members.wait_for_events(1) == [("a", None, 0, 1)]
