@@ -473,3 +473,6 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [watches-112-withdrawal-hides-a-rise](watches-112-withdrawal-hides-a-rise.md): watches-112: a withdrawal hid a new carrier, in three more ways
 - [watches-113-hidden-hit-returns](watches-113-hidden-hit-returns.md): watches-113: a withdrawal gave a false event for a hit without a count
 - [watches-114-evaluation-never-ends](watches-114-evaluation-never-ends.md): watches-114: a watch timed out at every evaluation, and a waiting query in every round
+- [watches-115-one-possible-hit-hides-another](watches-115-one-possible-hit-hides-another.md): watches-115: one possible hit hid another, and a hit hid withheld calls
+- [watches-116-change-that-adds-nobody](watches-116-change-that-adds-nobody.md): watches-116: a watch could not tell new data from another new version
+- [watches-117-long-evaluation-delays-others](watches-117-long-evaluation-delays-others.md): watches-117: one long evaluation delayed all of its owner's events

@@ -20,7 +20,7 @@ Each count is stored with its dataset's number of withdrawals and a fingerprint 
 **Cost.** A registration whose sheet has any withdrawal takes two more commits and 0.25 s, if anybody has a watch. New files rewrite the counts of the watches with a hit in that dataset.
 A dataset that is deleted and added under another ID gives an event, now also if one evaluation sees both changes.
 
-**What remains.** No error is given if only the sheet's values change beside a withdrawal, or if a person leaves without one.
+**What remains.** No error is given if a person leaves without a withdrawal. [watches-116](watches-116-change-that-adds-nobody.md) has replaced the two stored values, which missed an edit of the sheet's values.
 
 **Tests.** In `tests/watches/test_missed_carriers.py`: `test_fall_in_another_dataset_does_not_hide_a_new_carrier`, `test_repeated_registration_waits_until_the_watches_have_counted_its_withdrawals` and
 `test_watch_that_cannot_count_the_withdrawals_alone_has_an_error`. The unit test `only_a_higher_sum_is_a_rise_of_carriers` asserted the first cause, and now asserts the event.

@@ -6,9 +6,6 @@
 
 **Fix.** While a dataset hides such evidence, its stored uncounted and possible hits stay.
 
-**Cost.** If the withdrawn person had the only such hit, and the same release adds another, no event follows. A dataset's later uncounted hits never give one.
-
-**Not changed.** A watch that is created while a file is missing gives an event when that file returns, because the report of the changed file is a new version of the dataset.
-The owner's query was partial before, and now shows those carriers. Telling that version from a registration would need another field in the catalog, and a wrong guess would hide a carrier.
+**Cost.** If the withdrawn person had the only such hit, and the same release adds another, no event follows. The watch has the error `unseen_withdrawal` instead ([watches-116](watches-116-change-that-adds-nobody.md)).
 
 **Test.** `test_hit_that_a_withdrawal_hides_for_a_time_gives_no_event`.

@@ -9,6 +9,6 @@
 
 Halving the list was rejected: 15 users with one variant each had the same failure. The timeout of a large query, 600 s, was rejected for the first attempt, because a site without a reader would keep all of the owner's other events waiting.
 
-**Cost.** The owner's other events wait while such an evaluation runs.
+**Cost.** The owner's other events waited while such an evaluation ran, until [watches-117](watches-117-long-evaluation-delays-others.md).
 
 **Tests.** `test_evaluation_that_outlasts_the_default_timeout_gives_an_event` and `round_of_a_waiting_query_awaits_a_site_that_advances_until_its_timeout`.
