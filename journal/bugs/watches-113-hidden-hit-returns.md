@@ -4,8 +4,11 @@
 
 **Cause.** Until the new summary is registered, the dataset hides all evidence without genotypes. The watches stored that version as "no hit", and the next as a first hit.
 
-**Fix.** While a dataset hides such evidence, its stored uncounted and possible hits stay.
+**Fix.** A watch stores what has vanished at that withdrawal apart from its findings, and it gives no event when the dataset stops hiding.
 
-**Cost.** If the withdrawn person had the only such hit, and the same release adds another, no event follows. The watch has the error `unseen_withdrawal` instead ([watches-116](watches-116-change-that-adds-nobody.md)).
+The first fix kept those hits among the findings. Another tester showed that this silenced a watch: a dataset with a sites-only file without an owner hides for good, and a hit with `max_detail: exists` or a filtered call
+comes from genotypes. After the only carrier's withdrawal, the next gave no event (`test_dataset_that_hides_evidence_for_good_reports_a_later_carrier`).
+
+**Cost.** The hit that returns can be a new person's, if the withdrawn person had the earlier one. So the watch has the error `unseen_withdrawal`.
 
 **Test.** `test_hit_that_a_withdrawal_hides_for_a_time_gives_no_event`.

@@ -1,11 +1,12 @@
 # watches-116: a watch could not tell new data from another new version
 
-**Found by** an independent tester of 0.5 (the first two rows), and by reading.
+**Found by** independent testers of 0.5 (the first three rows), and by reading.
 
 | Trigger | Symptom |
 | --- | --- |
 | A watch is created while a file is missing for some seconds. | An event from 0 when it returns, because the report of the changed file is a version after the baseline. |
 | A withdrawal leaves a class below `min_cohort_size`, which hides the value of an unselected carrier. | `possible_hit`, although nobody is new. |
+| A withdrawal in the sheet, and then in a new summary. | `unseen_withdrawal` for every watch with a carrier, because that person was counted twice. |
 | With `people`, one sheet withdraws a carrier, and selects or reinstates another. | No event and no error, because the files were equal, or the number of withdrawals. |
 | A carrier withdraws, and the same release adds one with an unknown value. | No event and no error with `people`, because the hit only seemed less certain. |
 
@@ -27,4 +28,4 @@ other than a new read keep the former. So does a registration whose files, setti
 
 **Cost.** Three fields in the catalog, and one more hash of each sheet with queryable columns. After a new summary, a cleared row of a withdrawn person, or a change of the leader in between, the watch cannot know, and gives the possible hit.
 
-**Tests.** The last three in `tests/watches/test_possible_hits.py`, and `rise_can_be_hidden_only_by_new_withdrawals_beside_new_content`.
+**Tests.** The last three in `tests/watches/test_possible_hits.py`, `test_withdrawal_that_a_new_summary_repeats_gives_no_error`, and `rise_can_be_hidden_only_by_new_withdrawals_beside_new_content`.

@@ -263,6 +263,41 @@ def test_hit_that_a_withdrawal_hides_for_a_time_gives_no_event(members):
     assert members.client.list_watch_events() == []
 
 
+def test_dataset_that_hides_evidence_for_good_reports_a_later_carrier(members):
+    """A file without genotypes and without an owner can be that of whoever withdraws."""
+    federation = members.federation
+    paths = [federation.write_vcf("sites", "", ["chr1 700 . A G . PASS ."])]
+    for name, position in (("P0", 600), ("P1", 300), ("P2", 300)):
+        paths.append(federation.write_vcf(name, name, [format_snv(position)]))
+
+    def register_release(file_count, row):
+        federation.write_table("sheet.tsv", "sample withdrawn", row, "P2 no")
+        files = [{"path": path} for path in paths[:file_count]]
+        members.register_carriers(0, dataset="lab", files=files, samples_path="sheet.tsv", max_detail="exists")
+
+    register_release(3, "P1 no")
+    watch_id = members.create_watch("chr1:300:A:G")
+    for file_count in (3, 4):
+        register_release(file_count, "P1 yes")
+    members.wait_for_events(1)
+    assert list_kinds(members, watch_id) == ["uncounted_hit"]
+
+
+def test_withdrawal_that_a_new_summary_repeats_gives_no_error(members):
+    federation = members.federation
+    for name, position in (("P0", 300), ("P1", 600), ("P2", 600)):
+        federation.write_vcf(name, name, [format_snv(position)])
+    federation.write_table("manifest.tsv", "path", *(f"P{index}.vcf.gz" for index in range(3)))
+    for row in ("P1 no", "P1 yes"):
+        federation.write_table("sheet.tsv", "sample withdrawn", row)
+        options = ["--manifest", "manifest.tsv", "--output", "summary", "--samples", "sheet.tsv"]
+        federation.run_command("summarize", *options)
+        members.register_carriers(0, dataset="lab", files=[], summary_path="summary", samples_path="sheet.tsv")
+        members.create_watch("chr1:300:A:G")
+    members.wait_for_evaluation()
+    assert (members.client.list_watch_events(), members.list_error_codes()) == ([], [None, None])
+
+
 def test_site_that_is_too_slow_fails_only_its_own_counts(members):
     watch_id = members.create_watch("chr1")
     members.federation.add_dataset(write_large_vcf(members.federation), dataset_id="large", site_id="b")

@@ -35,21 +35,37 @@ pub struct DataState {
 pub struct DatasetCounts {
     pub findings: EntryFindings,
     pub state: Option<DataState>,
+    /// Those that a withdrawal has taken while the dataset hides evidence without genotypes. They can return.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub hidden_findings: EntryFindings,
+}
+
+impl DatasetCounts {
+    fn is_empty(&self) -> bool {
+        self.findings.is_empty() && self.hidden_findings.is_empty()
+    }
 }
 
 /// Version 0.4 stored only the second form.
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum StoredDatasetCounts {
-    Whole { findings: EntryFindings, state: Option<DataState> },
+    Whole {
+        findings: EntryFindings,
+        state: Option<DataState>,
+        #[serde(default)]
+        hidden_findings: EntryFindings,
+    },
     Findings(EntryFindings),
 }
 
 impl From<StoredDatasetCounts> for DatasetCounts {
     fn from(stored: StoredDatasetCounts) -> Self {
         match stored {
-            StoredDatasetCounts::Whole { findings, state } => Self { findings, state },
-            StoredDatasetCounts::Findings(findings) => Self { findings, state: None },
+            StoredDatasetCounts::Whole { findings, state, hidden_findings } => {
+                Self { findings, state, hidden_findings }
+            }
+            StoredDatasetCounts::Findings(findings) => Self { findings, ..Self::default() },
         }
     }
 }
@@ -95,15 +111,25 @@ fn compare_findings(previous: Finding, current: Finding) -> Option<WatchEventKin
     }
 }
 
+/// Adds the evidence of `other` that has no count.
+fn add_uncounted_evidence(finding: &mut Finding, other: Finding) {
+    finding.has_uncounted_hit |= other.has_uncounted_hit;
+    finding.reasons |= other.reasons;
+}
+
 impl FromIterator<(Name, DatasetCounts)> for SiteCounts {
     fn from_iter<I: IntoIterator<Item = (Name, DatasetCounts)>>(datasets: I) -> Self {
-        Self(datasets.into_iter().filter(|(_, counts)| !counts.findings.is_empty()).collect())
+        Self(datasets.into_iter().filter(|(_, counts)| !counts.is_empty()).collect())
     }
 }
 
 impl SiteCounts {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = &Name> {
+        self.0.keys()
     }
 
     pub fn select_datasets(&self, is_selected: impl Fn(&Name) -> bool) -> Self {
@@ -125,19 +151,40 @@ impl SiteCounts {
         }
     }
 
-    /// Keeps the hits without a count that `earlier` has, for datasets that hide such evidence for a time.
-    pub fn keep_hidden_findings(&mut self, earlier: Self) {
-        for (id, DatasetCounts { findings, state }) in earlier.0 {
-            for (entry_index, finding) in findings {
-                if finding.has_uncounted_hit || !finding.reasons.is_empty() {
-                    let counts = self.0.entry(id.clone()).or_default();
-                    let own = counts.findings.entry(entry_index).or_default();
-                    own.has_uncounted_hit |= finding.has_uncounted_hit;
-                    own.reasons |= finding.reasons;
-                    counts.state = state;
-                }
+    /// For dataset `id`, which hides evidence without genotypes in `state`: remembers what has vanished at a withdrawal.
+    pub fn keep_hidden_findings(&mut self, previous: &Self, id: &Name, state: Option<DataState>) {
+        let Some(earlier) = previous.0.get(id) else { return };
+        let get_commit_count = |state: Option<DataState>| state.map(|state| state.withdrawal_commit_count);
+        let has_withdrawal = get_commit_count(earlier.state) != get_commit_count(state);
+        let mut hidden_findings = earlier.hidden_findings.clone();
+        for (&entry_index, &finding) in earlier.findings.iter().filter(|_| has_withdrawal) {
+            let current = self.get_finding(id, entry_index);
+            let (has_uncounted_hit, reasons) =
+                (finding.has_uncounted_hit && !current.has_uncounted_hit, finding.reasons - current.reasons);
+            if has_uncounted_hit || !reasons.is_empty() {
+                let lost = Finding { has_uncounted_hit, reasons, ..Finding::default() };
+                add_uncounted_evidence(hidden_findings.entry(entry_index).or_default(), lost);
             }
         }
+        if !hidden_findings.is_empty() {
+            let counts = self.0.entry(id.clone()).or_default();
+            (counts.state, counts.hidden_findings) = (state, hidden_findings);
+        }
+    }
+
+    /// Makes the findings that dataset `id` no longer hides part of `previous`. Returns whether that leaves a rise
+    /// without an event, although it can be a new person's.
+    pub fn restore_hidden_findings(&self, previous: &mut Self, id: &Name) -> bool {
+        let Some(earlier) = previous.0.get_mut(id) else { return false };
+        let mut hides_rise = false;
+        for (entry_index, hidden) in std::mem::take(&mut earlier.hidden_findings) {
+            let (finding, current) =
+                (earlier.findings.entry(entry_index).or_default(), self.get_finding(id, entry_index));
+            let was_rise = compare_findings(*finding, current).is_some();
+            add_uncounted_evidence(finding, hidden);
+            hides_rise |= was_rise && compare_findings(*finding, current).is_none();
+        }
+        hides_rise
     }
 
     /// For datasets that have only lost people, whose values or calls can thereby become hidden: leaves `self` no rise
@@ -154,7 +201,7 @@ impl SiteCounts {
                 *finding != Finding::default()
             });
         }
-        self.0.retain(|_, counts| !counts.findings.is_empty());
+        self.0.retain(|_, counts| !counts.is_empty());
     }
 
     fn get_finding(&self, id: &Name, entry_index: u32) -> Finding {
@@ -238,7 +285,7 @@ mod tests {
     fn find_rise(previous: &[Finding], current: &[Finding]) -> Option<(WatchEventKind, Option<u64>, Option<u64>)> {
         let create_counts = |findings: &[Finding]| {
             let datasets =
-                findings.iter().map(|&finding| DatasetCounts { findings: [(0, finding)].into(), state: None });
+                findings.iter().map(|&finding| DatasetCounts { findings: [(0, finding)].into(), ..Default::default() });
             SiteCounts::from_iter(datasets.enumerate().map(|(index, counts)| (index.to_string().into(), counts)))
         };
         let rise = create_counts(current).find_rises(&create_counts(previous)).pop()?;
@@ -259,7 +306,10 @@ mod tests {
     fn rise_can_be_hidden_only_by_new_withdrawals_beside_new_content() {
         let create_counts = |finding, withdrawal_commit_count, content_version| {
             let state = Some(DataState { withdrawal_commit_count, content_version });
-            SiteCounts::from_iter([("d".into(), DatasetCounts { findings: [(0, finding)].into(), state })])
+            SiteCounts::from_iter([(
+                "d".into(),
+                DatasetCounts { findings: [(0, finding)].into(), state, ..Default::default() },
+            )])
         };
         let previous = create_counts(create_count(2), 5, 7);
         let may_hide_rise = |(count, commit_count, version)| {

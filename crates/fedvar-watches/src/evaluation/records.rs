@@ -104,17 +104,14 @@ impl Evaluation<'_> {
         let is_current = |id: &Name| site.outdated_ids.as_ref().is_some_and(|ids| !ids.contains(id));
         let is_kept = |id: &Name| version.has_dataset(id) && (is_current(id) || unusable_ids.contains(id));
         let unread_ids = Vec::from_iter(site.read_ids.iter().filter(|id| unusable_ids.contains(*id)).cloned());
-        let hides_evidence = |id: &&Name| catalog.datasets[*id].hides_uncounted_evidence();
-        let hiding_ids = Vec::from_iter(site.read_ids.iter().filter(hides_evidence).cloned());
         for (&Member { watch_index, entry_index, definition }, stored) in members.iter().zip(stored_counts) {
             let status = &self.watches[watch_index].status;
             let mut counts = SiteCounts::from_iter(datasets.iter().map(|&(id, entries)| {
                 let (findings, state) = (select_findings(entries, entry_index), version.get_data_state(id));
-                (id.clone(), DatasetCounts { findings, state })
+                (id.clone(), DatasetCounts { findings, state, ..DatasetCounts::default() })
             }));
             if let Some(stored) = &stored {
                 counts.add_datasets(stored.select_datasets(is_kept));
-                counts.keep_hidden_findings(stored.select_datasets(|id| hiding_ids.contains(id)));
             }
             let baseline = status.baseline.as_ref().expect("an evaluation gives each watch a baseline");
             let is_in_baseline = |id: &Name| baseline.includes_dataset(catalog, id);
@@ -125,6 +122,15 @@ impl Evaluation<'_> {
             if !is_inspected {
                 // Version 0.4 stored only counts.
                 previous.copy_uncounted_findings(counts.select_datasets(is_in_baseline));
+            }
+            let mut may_hide_rise = false;
+            for id in
+                stored.iter().flat_map(SiteCounts::iter_ids).filter(|id| !is_kept(id) && site.read_ids.contains(id))
+            {
+                match catalog.datasets[id].hides_uncounted_evidence() {
+                    true => counts.keep_hidden_findings(&previous, id, version.get_data_state(id)),
+                    false => may_hide_rise |= counts.restore_hidden_findings(&mut previous, id),
+                }
             }
             counts.ignore_possible_rises(&mut previous, |id| site.reduced_ids.contains(id));
             let mut unread_datasets = status.unread_datasets.clone();
@@ -147,7 +153,7 @@ impl Evaluation<'_> {
                 self.transaction.remove_record(build_key(definition.id));
             }
             let watch = &mut self.watches[watch_index];
-            if counts.may_hide_rise(&previous) {
+            if may_hide_rise || counts.may_hide_rise(&previous) {
                 let time_ms = self.service.ledger.get_unix_time_ms();
                 watch.status.unseen_withdrawal = Some(UnseenWithdrawal { site: version.key.0.clone(), time_ms });
             }
