@@ -52,6 +52,9 @@ So the first option is now used too, without its second fault: the earlier codin
 Possible intervals and the search for composites apply only to the target intervals, which are those of the third option, and are what the echo shows. An imprecise call or a variable repeat in an early exon
 thus changes no answer.
 
+As first built, the search kept each whole tile that overlapped a target interval. A tester put a variable repeat earlier in the same exon, and a stop that had been absent at once was inconclusive after 11 s of CPU.
+The tiles and the edges are now those of the target intervals (`test_variable_repeat_in_earlier_bases_of_the_exon_leaves_a_target_absent`).
+
 The same mistake was in two more places: `stop_retained_variant`, and a position such as `p.His90`, which an in-frame insertion with a stop can change from any distance.
 
 An insertion that encodes the whole rest of a mutated protein agrees with any target, such as `p.Ser313del`. Its own name is another, so such targets read no remote bases.

@@ -95,6 +95,25 @@ def test_frameshift_beyond_a_long_deletion_in_cis_is_related(federation, strand,
 
 
 @each_strand
+def test_variable_repeat_in_earlier_bases_of_the_exon_leaves_a_target_absent(federation, strand):
+    """A search of the repeat's composites would exhaust its budget."""
+    gene = Gene(strand, dict.fromkeys(range(53, 68), "CAG") | {52: "TTT", 68: "TTT", 73: "CTG", 99: "CGA"})
+    register_genes(federation, [gene], gene.format_annotation())
+    generator, start = random.Random(1), gene.map_codon(53)
+    indels = [(start, max(0, -3 * count), "CAG" * count) for count in range(-8, 12) if count]
+    snvs = [(position, 1, "T") for position in generator.sample(range(start + 2, start + 45), 10)]
+    people = [[{generator.choice(indels), *generator.sample(snvs, 2)} for _ in range(2)] for _ in range(300)]
+
+    def format_calls(edit):
+        return " ".join("/".join(sorted(str(int(edit in edits)) for edits in pair)) for pair in people)
+
+    records = [gene.format_record(*edit, format_calls(edit)) for edit in indels + snvs]
+    register_records(federation, records, " ".join(f"P{index}" for index in range(len(people))))
+    for change in ("Arg99Ter", "Arg99fs", "Arg99", "Leu73Trp"):
+        assert get_verdict(federation, target=f"GENE1 p.{change}") == "absent", change
+
+
+@each_strand
 def test_long_protein_deletion_needs_files_that_can_show_it(federation, strand):
     gene = Gene(strand, CODONS | {75: "TAC"})
     register_genes(federation, [gene], gene.format_annotation())

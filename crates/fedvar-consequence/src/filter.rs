@@ -322,7 +322,7 @@ impl ConsequenceFilter {
         merge_intervals(intervals)
     }
 
-    /// Returns `None` before [`Self::restrict_to_regions`].
+    /// Returns `None` before [`Self::restrict_to_regions`], and for a selected interval that has no other base.
     pub fn get_target_intervals(&self) -> Option<&[Interval]> {
         self.target_intervals.as_deref()
     }

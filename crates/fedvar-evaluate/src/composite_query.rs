@@ -42,21 +42,20 @@ impl<'a> CompositeQuery<'a> {
         Self { max_extension: MAX_EXTENSION, ..self }
     }
 
-    /// Extends the neighborhood by each of `keys` in it that spans several bases, and by a gap after that.
+    /// Extends the neighborhood by each of `keys` that spans several bases, and is within a gap of the region or of
+    /// another such key. A repeat beyond that gap stays out, because its alleles can exhaust the search.
     pub fn include_long_alleles<'k>(self, keys: impl IntoIterator<Item = RowKey<'k>>) -> Self {
-        if self.max_extension == 0 {
-            return self;
-        }
+        let (Target::Region(region), 1..) = (self.target, self.max_extension) else { return self };
         let keys = keys.into_iter().filter(|key| TypeSet::SMALL.contains(key.classify()));
         let mut intervals = Vec::from_iter(keys.map(|key| key.get_certain_interval()));
         intervals.retain(|interval| interval.base_count() > 2);
-        let mut neighborhood = self.neighborhood;
-        while let Some(index) = intervals.iter().position(|interval| interval.overlaps(neighborhood)) {
-            let reach = intervals.swap_remove(index).extend_left(MAX_CLUSTER_GAP + 1).extend_right(MAX_CLUSTER_GAP + 1);
-            neighborhood = neighborhood.enclose(reach);
+        let add_gaps = |interval: Interval| interval.extend_left(MAX_CLUSTER_GAP + 1).extend_right(MAX_CLUSTER_GAP + 1);
+        let mut reach = region.interval.extend_left(MAX_CLUSTER_GAP).extend_right(MAX_CLUSTER_GAP);
+        while let Some(index) = intervals.iter().position(|interval| interval.overlaps(reach)) {
+            reach = reach.enclose(add_gaps(intervals.swap_remove(index)));
         }
-        let neighborhood = neighborhood.intersect(self.get_max_neighborhood()).expect("both have the neighborhood");
-        Self { neighborhood, max_extension: 0, ..self }
+        let reach = reach.intersect(self.get_max_neighborhood()).expect("both have the region");
+        Self { neighborhood: self.neighborhood.enclose(reach), max_extension: 0, ..self }
     }
 
     fn get_max_neighborhood(&self) -> Interval {

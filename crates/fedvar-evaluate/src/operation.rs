@@ -382,18 +382,13 @@ impl EvaluationOptions {
         })
     }
 
-    /// See [`ConsequenceFilter::overlaps_target`].
-    pub(crate) fn overlaps_target(&self, interval: Interval) -> bool {
-        self.consequences.as_ref().is_none_or(|filter| filter.overlaps_target(interval))
-    }
-
     /// Returns whether a region can keep the variant of `possible`.
     pub(crate) fn keeps_possible(&self, possible: &PossibleInterval) -> bool {
         // A symbolic insertion is after its only base.
         let reach =
             possible.interval.extend_right(possible.types.contains(VariantClass::SymbolicInsertion.into()).into());
         possible.interval.end >= self.min_end
-            && self.overlaps_target(reach)
+            && self.consequences.as_ref().is_none_or(|filter| filter.overlaps_target(reach))
             && self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))
             && (self.excluded_variants.is_empty()
                 || self.excluded_variants.binary_search(&possible.to_excluded_variant()).is_err())

@@ -1,7 +1,7 @@
 //! Finds the people whose nearby variants form a composite that is related to a variant or a region.
 
 use fedvar_genome::haplotype::{Allele, CarriedAllele, MAX_CLUSTER_GAP, Owner, RegionTarget};
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, intersect_intervals};
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
@@ -135,9 +135,11 @@ impl Evaluator<'_> {
             return Vec::new();
         }
         let tiles = tile_indexes.iter().map(|index| Interval::new(index * TILE_LENGTH, (index + 1) * TILE_LENGTH - 1));
-        let mut parts =
-            Vec::from_iter(tiles.filter_map(|tile| tile.intersect(region)).chain(list_region_edges(region)));
-        parts.retain(|&part| self.options.overlaps_target(part));
+        let target_intervals = self.options.consequences.as_ref().and_then(|filter| filter.get_target_intervals());
+        let mut parts = Vec::new();
+        for interval in intersect_intervals(&[region], target_intervals.unwrap_or(&[region])) {
+            parts.extend(tiles.clone().filter_map(|tile| tile.intersect(interval)).chain(list_region_edges(interval)));
+        }
         parts.sort_unstable();
         parts.dedup();
         let create_lookup = |part: Interval| {
