@@ -6,16 +6,19 @@
 | --- | --- | --- | --- |
 | 40 variants at once, or 5 a second, at a cap of 10 with 30 files; 8 regions on a link of 20 Mbit/s | Nearly all partial, and none busy | Readers rotate among users, so no task ended for 6 s. The site then counted as trickling, which turned off the limit and the longer timeout. | A reader reports that it *advances*: reads wait, and it gets 64 kB or 2 reads a second. The sockets count the bytes, so no read needs to end. |
 | Variants at 4 times a link; a full link and 20 large regions | 205 to 481 partial, "the site is slow" | The trial ended while admitted tasks still filled the link. The site then counted as slow, so more were admitted. | The trial goes on while the reader keeps half of its throughput, for up to 120 s. The limit costs at most that half meanwhile. |
-| The same, after that fix | 165 and 396 partial | Responses that share a link end together, so a reader saw a silence, which counted as proof of a slow site and cancelled the trial. | A silence ends no trial. It does not prevent one if the reader's own requests have just doubled, to 500 kB/s or more. |
+| The same, after that fix | 165 and 396 partial | Responses that share a link end together, so a reader saw a silence, which counted as proof of a slow site and cancelled the trial. | A silence ends no trial. It does not prevent one if the reader's own requests doubled before it, to 2 MB/s or more. |
 | 8 regions on a first-in, first-out link | 8 partial | One late head stopped the reports of a backlog, before the median was raised. | A wait for a body always counts. |
 | One user at 5 times the permits, beside light users | 330 partial after 120 s | That user's reads are demoted, and only interactive reads showed a backlog. | A site is also saturated if it advances while its small queries take a second longer than usual. |
-| 100 regions of 18 MB on a link of 10 Mbit/s | 63 partial at 600 s | A large query's timeout followed only the small queries' tasks. | It grows while the site advances. Every default timeout can grow to 12 times its length, which is 2 hours here. |
+| 100 regions of 18 MB on a link of 10 Mbit/s | 63 partial at 600 s | A large query's timeout followed only the small queries' tasks. | It grows while the site advances, also if the least window of bulk reads makes it count as slow. Every default timeout can grow to 12 times its length, which is 2 hours here. |
 
 | Option | Outcome |
 | --- | --- |
 | Telling a full link by the time that bodies take | Not built. A first-in, first-out link delivers a small body at once, and a distant site takes round trips for it. |
 | Starting an ended trial again at a high throughput | Rejected. A slow site would alternate between the two states. |
 | A limit on the bytes that large queries have open at a site | Not built. They wait, and their number is bounded by their memory. |
+
+**A first form of the surge rule refused queries for a slow site:** 680 in `site-slow` on `full`, where none may be. It counted 500 kB/s at any time. The reads that a silence has deferred start together,
+which looked like a surge, and the trial then compared with the low throughput after the silence. `site_that_becomes_slow_under_a_steady_load_gets_no_limit` shows it.
 
 **The simulated link was wrong too.** `fedvar site` sent nothing of a response until its share of the link had carried 256 KiB. With 140 responses at 20 Mbit/s it was silent for 10 s, which no reader can tell from a hang.
 It now sends what the share carries in 1 s. Only the burst of 8 regions needs that change: the other loads gave no partial answer with the former link, and the first-in, first-out one is a separate proxy.

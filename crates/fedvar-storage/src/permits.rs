@@ -145,6 +145,7 @@ impl PermitPool {
             && let Some(epoch) = epoch
         {
             let permit = self.create_permit(&mut schedule, epoch, class, size, request.as_ref(), now);
+            schedule.health.throughput.requested_byte_count += if class == WorkClass::Interactive { size } else { 0 };
             let window_charge = schedule.uses_window(class).then(|| {
                 schedule.window.start_read(size, now);
                 WindowCharge { pool: self.clone(), size, duration: None }
@@ -170,7 +171,6 @@ impl PermitPool {
         request: Option<&ObjectRequest>,
         now: Instant,
     ) -> Permit {
-        schedule.health.throughput.requested_byte_count += if class == WorkClass::Interactive { size } else { 0 };
         let (start, connection) = schedule.start_request(size, request, now);
         let mut permit = self.wrap_connection(schedule, epoch, class, connection, start);
         (permit.unused_byte_count, permit.path) = (size, request.map(|request| request.path.clone()));

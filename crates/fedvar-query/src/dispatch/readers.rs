@@ -275,8 +275,8 @@ impl ReaderDirectory {
             self.get_queue_delay() >= MAX_SLOW_SITE_QUEUE_DELAY || self.get_read_delay() > MAX_SLOW_SITE_READ_DELAY;
         self.get_table().get_group(site).is_some_and(|group| {
             let has_bulk_queue = class != WorkClass::Interactive && group.health.is_advancing();
-            (is_overloaded || has_bulk_queue || group.load.backlog.is_delaying())
-                && !group.health.is_degraded()
+            // The least window of bulk reads can keep a small link's latency raised, so its site can count as slow.
+            (has_bulk_queue || ((is_overloaded || group.load.backlog.is_delaying()) && !group.health.is_degraded()))
                 && group.workers.iter().any(|worker| !worker.is_avoided(WorkClass::Scan))
         })
     }

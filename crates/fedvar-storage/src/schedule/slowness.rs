@@ -47,6 +47,7 @@ pub(super) struct Slowness {
     max_silence: Duration,
     /// In that time. Its responses can share the link, and all end late.
     had_surge: bool,
+    /// The recent or the usual throughput, whichever is higher.
     bytes_per_second: f64,
     trial: Option<Trial>,
 }
@@ -67,11 +68,14 @@ impl Slowness {
     }
 
     pub fn record_throughput(&mut self, throughput: &Throughput, now: Instant) {
-        self.bytes_per_second = throughput.bytes_per_second;
-        self.had_surge |= throughput.has_surge() && self.usual_latency.is_some_and(|(usual, _)| !self.is_raised(usual));
+        self.bytes_per_second = throughput.bytes_per_second.max(throughput.usual_bytes_per_second);
+        // The reads that a silence has deferred start together, and did not cause it.
+        self.had_surge |= self.max_silence < MIN_SLOW_LATENCY
+            && throughput.has_surge()
+            && self.usual_latency.is_some_and(|(usual, _)| !self.is_raised(usual));
         if let Some(trial) = &mut self.trial
             && now < trial.end_time.min(trial.start_time + MAX_DRAINING_TIME)
-            && self.bytes_per_second >= MIN_BYTES_PER_SECOND.max(MIN_THROUGHPUT_SHARE * trial.bytes_per_second)
+            && throughput.bytes_per_second >= MIN_BYTES_PER_SECOND.max(MIN_THROUGHPUT_SHARE * trial.bytes_per_second)
         {
             trial.end_time = trial.end_time.max(now + trial.median_latency + TRIAL_DURATION);
         }

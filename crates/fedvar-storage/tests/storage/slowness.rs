@@ -192,3 +192,22 @@ async fn site_whose_latency_rises_gradually_is_slow_once_that_has_lasted() {
     };
     tokio::join!(time_reads(&reader, 2000, 100, 1, INTERACTIVE), sample_conditions);
 }
+
+/// The reads that the silence has deferred start together, and hedges add to them, but that is no surge.
+#[tokio::test(start_paused = true)]
+async fn site_that_becomes_slow_under_a_steady_load_gets_no_limit() {
+    for read_size in [20_000, 100_000] {
+        let site = ModelSite::with_random_latency(1, 30.0, 0.0);
+        let (storage, reader) = open_reader(site.clone());
+        let sample_conditions = async {
+            sleep(Duration::from_secs(20)).await;
+            site.set_action(Action::Respond(Duration::from_secs(3)));
+            for _ in 0..150 {
+                sleep(Duration::from_millis(100)).await;
+                assert!(!get_condition(&storage).may_have_link_queue, "reads of {read_size} bytes");
+            }
+            assert!(get_condition(&storage).is_slow);
+        };
+        tokio::join!(time_reads(&reader, 1800, 50, read_size, INTERACTIVE), sample_conditions);
+    }
+}
