@@ -365,6 +365,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [limits-108-move-without-a-reader](limits-108-move-without-a-reader.md): A hung site with a cap of 1 could not be moved for 51 s
 - [limits-108-unused-byte-rate](limits-108-unused-byte-rate.md): A site sent only 68 to 84% of its byte rate beside small queries
 - [limits-109-progress-without-an-ended-task](limits-109-progress-without-an-ended-task.md): limits-109: the service's own load still made a healthy site incomplete
+- [limits-110-worker-memory-under-annotations](limits-110-worker-memory-under-annotations.md): limits-110: many annotations took a worker past its sizing
 - [loss-1-append-after-rewrite](loss-1-append-after-rewrite.md): An append after a rewrite damaged every copy of a segment
 - [loss-2-read-errors](loss-2-read-errors.md): Read errors deleted intact results, and other errors went unnoticed
 - [loss-3-large-backup](loss-3-large-backup.md): A large backup could not be restored

@@ -24,6 +24,7 @@ use crate::source::indexes::EntryLoads;
 use crate::source::versions::SharedRequests;
 use crate::task::calls::{CallMetrics, CallScheduler};
 use crate::task::list_sums::RangeLocks;
+use crate::task::shared_specs::SharedSpecs;
 
 /// The turns for memory that a site's oldest work gets after each turn of the users' rotation (journal/scan-order.md).
 const OLDEST_QUERY_TURN_COUNT: u32 = 1;
@@ -39,6 +40,7 @@ const INSPECTION_MEMORY_SIZE: u64 = 384 << 20;
 pub(crate) struct Worker {
     pub tuning: WorkerTuning,
     pub calls: CallScheduler,
+    pub shared_specs: SharedSpecs,
     pub storage: Storage,
     pub transport: Transport,
     pub datasets: Arc<DatasetStore>,
@@ -77,6 +79,7 @@ impl Worker {
         };
         Ok(Self {
             calls: CallScheduler::new(call_metrics),
+            shared_specs: SharedSpecs::default(),
             storage,
             transport: transport.clone(),
             datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),

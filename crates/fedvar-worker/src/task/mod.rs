@@ -15,6 +15,7 @@ mod pseudoautosomal;
 pub(crate) mod region_sums;
 mod segments;
 pub(crate) mod service;
+pub(crate) mod shared_specs;
 mod split;
 mod uncounted_evidence;
 mod unknown_values;

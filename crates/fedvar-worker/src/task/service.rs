@@ -100,9 +100,10 @@ async fn route_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSen
     }
 }
 
-async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSender<RunTasks>) {
+async fn run_tasks(worker: Arc<Worker>, mut request: RunTasks, sender: ResponseSender<RunTasks>) {
     let (query_id, context) = (request.query_id, ReadContext { class: request.class, user: request.user });
     worker.datasets.check_references(request.tasks.iter().map(|task| task.dataset), usize::MAX);
+    worker.shared_specs.share_specs(query_id, &mut request.tasks);
     let run_task = |task| execute_task(worker.clone(), query_id, task, context);
     worker.calls.run_call(request, sender, run_task).await;
 }
