@@ -16,6 +16,18 @@ A reader has half of its part of the remaining tasks open, which hides the site'
 
 The scan is shorter by as much as the share is larger, so the added boundaries cost few repeated blocks. These runs shared a busy machine.
 
+**The first version made overlapping scans worse,** as its tester showed. Equal tasks share their reads only if they are at one reader at one time, and each scan held and moved its own.
+Now a scan sends all of its tasks once a reader reports more scan tasks than its own. Another site's scan has that effect too, and then the share is as before.
+
+| Scans of halves of 40 MB, at 3 MB/s | Bytes read, in files: before | First version | Now |
+| --- | --- | --- | --- |
+| Six, without a cache | 1.39 | 1.86 to 2.64 | 1.39 |
+| Six | 1.31 | 1.67 to 1.83 | 1.27 |
+| Two, without a cache | 0.80 | not run | 0.95 |
+| Two | 0.75 | not run | 0.76 |
+
+The last column has one run each. A single scan still gets 88 and 90%.
+
 The earlier attempts all looked at the shares:
 
 | Option | Objection |
@@ -24,6 +36,6 @@ The earlier attempts all looked at the shares:
 | Pass the bytes that a full bucket forfeits to a waiting reader | The credit in transit, about 1 s, exceeds the stated burst of 0.25 s. A loan of future rate is safe, but delays the lender as a moved permit does. |
 | One reader for such a site | A crash would put all of the site's permits into quarantine, and the site would have one worker's cache. |
 
-**Cost.** A task that moves is cached at another reader than its own, so a repeated scan can read it again. A cached scan of such a site takes a few more round trips.
+**Cost.** A task that moves is cached at another reader than its own, so a repeated scan can read it again. Two overlapping scans without a cache read 19% more in one run, which was not examined. A cached scan of such a site takes a few more round trips.
 
-**Test.** `every_reader_uses_its_share_of_a_byte_rate_until_a_scan_ends` and `paced_tasks_leave_a_paused_worker`. They replace an expected failure that asserted the first option's shares.
+**Test.** `every_reader_uses_its_share_of_a_byte_rate_until_a_scan_ends`, `overlapping_scans_send_equal_tasks_to_one_reader_at_once_under_a_byte_rate` and `paced_tasks_leave_a_paused_worker`. They replace an expected failure that asserted the first option's shares.

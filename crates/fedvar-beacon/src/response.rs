@@ -344,6 +344,7 @@ mod tests {
     fn counts_of_another_catalog_are_omitted() {
         let create_document = |catalog_version: u64, carrier_count: Option<u64>| {
             let mut result = QueryResult { carrier_count: carrier_count.map(Some), ..QueryResult::default() };
+            result.variant_count = carrier_count.is_none().then_some(1);
             result.set_decision(fedvar_api::query::Decision::Present);
             let document = json!({
                 "id": "", "state": "complete", "catalog_version": catalog_version, "matching": "trimmed", "result": result,

@@ -487,6 +487,7 @@ impl<'a> Dispatcher<'a> {
         });
         self.table = self.directory.get_table();
         self.requeue_deferred_attempts();
+        self.release_shared_attempts();
         if self.plan.class == WorkClass::Scan && self.directory.tuning.steal_tasks {
             self.steal_tasks();
         }

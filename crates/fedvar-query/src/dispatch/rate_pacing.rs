@@ -1,7 +1,8 @@
 //! Keeps every reader of a site with `max_bytes_per_second` busy until a scan ends.
 //!
 //! The rate is divided among the readers, so the share of one that has finished its tasks would be unused. The tasks
-//! therefore stay at the coordinator, and a reader without any takes those of another.
+//! therefore stay at the coordinator, and a reader without any takes those of another. Beside another scan, each
+//! reader gets all of its own, because equal tasks share their reads only if they are at one reader at one time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::task::WorkClass;
 use tokio::time::Instant;
 
-use super::{Attempt, Dispatcher};
+use super::{Attempt, Dispatcher, MAX_TASKS_PER_CALL};
 
 /// A shorter transfer ends before the readers' shares matter.
 const MIN_TRANSFER_TIME_S: f64 = 4.0;
@@ -22,12 +23,17 @@ const MIN_OPEN_TIME_S: f64 = 1.0;
 /// A reader that has started a task more recently may be answering from its cache, and keeps its tasks.
 const MIN_STALL_DURATION: Duration = Duration::from_millis(250);
 
+/// A reader's count of tasks can be this much too high, because it is as old as its last ping.
+const MAX_COUNT_ERROR: u32 = 2;
+
 #[derive(Default)]
 pub(super) struct PacedQueue {
     attempts: VecDeque<Attempt>,
     /// Each open call holds a clone.
     call_token: Arc<()>,
     last_start_time: Option<Instant>,
+    /// This scan's open tasks of all sites at the reader, at the last check.
+    open_task_count: u32,
 }
 
 /// The queues of one site's readers.
@@ -57,6 +63,30 @@ impl Dispatcher<'_> {
     pub(super) fn pace_attempt(&mut self, reader: WorkerId, attempt: Attempt) {
         let queues = self.paced_sites.entry(self.get_site_index(attempt)).or_default();
         queues.entry(reader).or_default().attempts.push_back(attempt);
+    }
+
+    /// Starts all tasks of each site whose readers run another scan.
+    pub(super) fn release_shared_attempts(&mut self) {
+        let (table, mut sites) = (self.table.clone(), std::mem::take(&mut self.paced_sites));
+        for (&site_index, queues) in &mut sites {
+            let readers = table.list_readers(&self.plan.sites[site_index].site.id);
+            let mut is_shared = false;
+            for reader in readers {
+                let open_count =
+                    self.list_open_calls(reader.id).flat_map(|call| call.attempts.iter().flatten()).count();
+                let queue = queues.entry(reader.id).or_default();
+                let own_count = std::mem::replace(&mut queue.open_task_count, open_count as u32).max(open_count as u32);
+                is_shared |= reader.count_scan_tasks() > own_count + MAX_COUNT_ERROR;
+            }
+            for reader in readers.iter().filter(|reader| is_shared && !reader.is_avoided(WorkClass::Scan)) {
+                let mut attempts = Vec::from(std::mem::take(&mut queues.entry(reader.id).or_default().attempts));
+                attempts.retain(|attempt| attempt.is_needed(&self.tasks));
+                for attempts in attempts.chunks(MAX_TASKS_PER_CALL) {
+                    self.start_call(reader, attempts.iter().copied());
+                }
+            }
+        }
+        self.paced_sites = sites;
     }
 
     pub(super) fn start_paced_attempts(&mut self) {

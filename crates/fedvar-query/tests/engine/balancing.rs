@@ -75,6 +75,19 @@ async fn every_reader_uses_its_share_of_a_byte_rate_until_a_scan_ends() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn overlapping_scans_send_equal_tasks_to_one_reader_at_once_under_a_byte_rate() {
+    let cluster = start_rate_limited_cluster().await;
+    cluster.workers.lock().task_durations = WORKERS.into_iter().zip([Duration::from_millis(1500); 3]).collect();
+    let run_scan = |region| cluster.run_query(json!({"kind": "count", "region": region}));
+    let list_tasks = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.workers.lock().received_tasks.len()
+    };
+    let (_, _, early_count) = tokio::join!(run_scan("chr1"), run_scan("chr1:1048577-4194304"), list_tasks);
+    assert_eq!(early_count, 2 * TASKS_PER_DATASET * 7 / 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn paced_tasks_leave_a_paused_worker() {
     let cluster = start_rate_limited_cluster().await;
     cluster.workers.lock().paused_workers.push(2);
