@@ -44,17 +44,33 @@ def test_haploid_call_with_a_copy_number_is_diploid_on_an_autosome(federation):
     calls = "1:1 1:0 2:3 0:2 ./1:1"
     records = [
         format_record((5000, "N", "<DEL>,<DUP>"), calls, keys="GT:CN", info="END=9000", contig=contig)
-        for contig in ("chr1", "chrX")
+        for contig in ("chr1", "chrX", "chrY")
     ]
     federation.add_dataset(federation.write_vcf("segments", list_people(5), records, HEADER_LINES))
     names = ("carrier_count", "allele_count", "homozygous_count", "hemizygous_count", "allele_number")
     for contig, expected in (
         ("chr1", [[3, 4, 1, 0, 9], [1, 1, 0, 0, 9]]),
-        ("chrX", [[3, 3, 0, 2, 5], [1, 1, 0, 1, 5]]),
+        ("chrX", [[3, 3, 0, 1, 8], [1, 1, 0, 0, 8]]),
+        ("chrY", [[3, 3, 0, 2, 5], [1, 1, 0, 1, 5]]),
     ):
         rows = federation.get_result(kind="records", region=f"{contig}:6000-7000")["records"]
         assert [[row[name] for name in names] for row in rows] == expected
     assert federation.get_result(region="chr1:6000-7000", min_dosage=2)["carrier_count"] == 1
+
+
+def test_copy_number_gives_the_ploidy_of_a_haploid_call_on_x(federation):
+    calls = {"female": "1:1 2:3 0:2", "male": "1:0 2:2 0:1"}
+    record = format_record(
+        (5000, "N", "<DEL>,<DUP>"), " ".join(calls.values()), keys="GT:CN", info="END=9000", contig="chrX"
+    )
+    name = federation.write_vcf("segments", list_people(6), [record], HEADER_LINES)
+    federation.write_table("sheet.tsv", "sample sex", *(f"P{index} {list(calls)[index // 3]}" for index in range(6)))
+    for options in ([], ["--samples=sheet.tsv", "--sex-column=sex"]):
+        federation.add_dataset(name, "--replace", *options)
+        rows = federation.get_result(kind="records", region="chrX:6000-7000")["records"]
+        names = ("carrier_count", "allele_count", "hemizygous_count", "allele_number")
+        assert [[row[name] for name in names] for row in rows] == [[2, 2, 1, 9]] * 2
+        assert federation.get_result(region="chrX:6000-7000", min_dosage=2)["carrier_count"] == 2
 
 
 @pytest.mark.known_bug("calls-127", "two lines that normalize to one variant are one allele, also on one haplotype")

@@ -46,7 +46,7 @@ impl Evaluator<'_> {
         let strata = self.list_resolving_strata(span, types, length);
         let has_unlisted_people =
             |&(stratum, _): &(u32, u32)| !self.coverage.cover_variant(stratum, span, types).requires_call;
-        if strata.is_empty() || strata.iter().any(has_unlisted_people) || span.base_count() == 1 {
+        if strata.is_empty() || strata.iter().any(has_unlisted_people) {
             return Ok(!strata.is_empty());
         }
         if blocks.is_empty() {

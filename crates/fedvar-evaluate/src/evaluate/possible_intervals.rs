@@ -71,19 +71,6 @@ impl<'a> Evaluator<'a> {
                 let types = classes.map(VariantClass::list_other_readings).fold(possible.types, TypeSet::union);
                 self.options.get_types().overlaps(types)
             }
-            OpenTarget::Region(_) if possible.placement == Placement::Union => {
-                use VariantClass::*;
-                // Each other reading of one of these is one of these too.
-                let symbolic_types = TypeSet::from_iter([
-                    SymbolicDeletion,
-                    SymbolicInsertion,
-                    Duplication,
-                    CopyNumber,
-                    Inversion,
-                    Breakend,
-                ]);
-                !symbolic_types.contains(possible.types) || self.options.get_types().overlaps(symbolic_types)
-            }
             _ if possible.placement == Placement::Union => true,
             OpenTarget::Region(selection) => {
                 selection.selects(possible.interval) && self.options.keeps_possible(possible)

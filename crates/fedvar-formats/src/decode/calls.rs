@@ -105,6 +105,21 @@ impl CopyNumbers {
         genotypes.widen_haploid_calls(self.haploid.iter().map(|&(column, copy_number)| (column, copy_number == 0)));
     }
 
+    /// On X, widens only the calls whose CN implies two chromosomes. A male's are CN 1 for REF, and 0 or 2 for an ALT.
+    pub fn widen_calls_on_x(&self, genotypes: &mut Genotypes) {
+        if self.haploid.is_empty() {
+            return;
+        }
+        let mut carriers = vec![0; genotypes.count_samples().div_ceil(64) as usize];
+        genotypes.mark_carriers(&mut carriers);
+        let is_diploid =
+            |&&(column, copy_number): &&(u32, u8)| match carriers[column as usize / 64] >> (column % 64) & 1 {
+                0 => copy_number >= 2,
+                _ => copy_number == 1 || copy_number >= 3,
+            };
+        genotypes.widen_haploid_calls(self.haploid.iter().filter(is_diploid).map(|&(column, _)| (column, false)));
+    }
+
     pub fn count_samples(&self) -> usize {
         self.uncalled.len()
     }

@@ -149,6 +149,7 @@ pub(super) struct RecordCollector<'a> {
     /// An outline still has to show whether the records have a call.
     seeks_call: bool,
     is_mitochondrial: bool,
+    is_x: bool,
     call_outliner: CallOutliner,
     /// The record count and the position after the last block without an end.
     last_base_line: Option<(u64, u64)>,
@@ -159,10 +160,8 @@ pub(super) struct RecordCollector<'a> {
 
 impl<'a> RecordCollector<'a> {
     pub fn new(decoder: &'a RecordDecoder<'a>, genotypes: &'a mut Genotypes) -> Self {
-        let is_mitochondrial = !decoder.is_autosome && {
-            let key = ContigKey::new(decoder.contig_name);
-            key.resolve_plink_alias().unwrap_or(key).is_mitochondrial()
-        };
+        let key = (!decoder.is_autosome).then(|| ContigKey::new(decoder.contig_name));
+        let key = key.map(|key| key.resolve_plink_alias().unwrap_or(key));
         Self {
             decoder,
             genotypes,
@@ -178,7 +177,8 @@ impl<'a> RecordCollector<'a> {
             key_without_variant: None,
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
-            is_mitochondrial,
+            is_mitochondrial: key.as_ref().is_some_and(ContigKey::is_mitochondrial),
+            is_x: key.is_some_and(|key| key.as_str() == "X"),
             call_outliner: CallOutliner::new(decoder),
             last_base_line: None,
             judge: CallJudge::default(),
@@ -554,8 +554,11 @@ impl<'a> RecordCollector<'a> {
         let span_kind = record.get_span_kind(samples);
         let uses_copy_numbers = record.has_symbolic_allele || span_kind == SpanKind::CopyNumberBlock;
         let copy_numbers = uses_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
-        if let Some(copy_numbers) = copy_numbers.as_ref().filter(|_| decoder.is_autosome) {
-            copy_numbers.widen_haploid_calls(self.genotypes);
+        let changes_copy_number = span_kind == SpanKind::CopyNumberBlock || !self.copy_number_alleles.is_empty();
+        match &copy_numbers {
+            Some(copy_numbers) if decoder.is_autosome => copy_numbers.widen_haploid_calls(self.genotypes),
+            Some(copy_numbers) if self.is_x && changes_copy_number => copy_numbers.widen_calls_on_x(self.genotypes),
+            _ => {}
         }
         let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
         self.complete_outline(span_kind, has_genotypes, copy_numbers.is_some());

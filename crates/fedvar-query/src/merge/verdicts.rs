@@ -106,8 +106,8 @@ impl Merger<'_> {
     /// Returns the evidence that nobody carries all of `variants`.
     fn merge_intersection(&self, variants: &[VariantAnswer]) -> Evidence {
         let list_totals = || self.list_complete_datasets().map(|index| self.get_totals(index));
-        let has_witness = list_totals().any(|totals| totals.can_show_combination)
-            && !list_totals().any(|totals| totals.has_unknown_carriers);
+        let has_unknown_carriers = list_totals().any(|totals| totals.has_unknown_carriers);
+        let has_witness = list_totals().any(|totals| totals.can_show_combination) && !has_unknown_carriers;
         let mut evidence = self.merge_entries(variants);
         evidence.witnesses.has_witness = has_witness;
         let is_filtered = evidence.reasons.contains(Reason::Filtered);
@@ -119,6 +119,7 @@ impl Merger<'_> {
             evidence.reasons |= variant.reasons & (Reason::RelatedVariants | Reason::WithheldCalls);
             evidence.add_reason_if(variant.totals.carrier_count == 0, Reason::NoGenotypes);
         }
+        evidence.add_reason_if(has_unknown_carriers, Reason::NoGenotypes);
         evidence.add_reason_if(list_totals().any(|totals| totals.may_hide_carrier), Reason::Filtered);
         evidence.reasons -= Reason::UnknownValues;
         let has_unknown_value_carrier = list_totals().any(|totals| totals.unknown_value_carrier_count > 0);

@@ -16,6 +16,7 @@ mod question;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use fedvar_api::query::Combine;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -29,14 +30,17 @@ use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
 /// They run by default too, and each has a rare case.
-const REGRESSION_SEEDS: [u64; 7] = [
-    211, // A region's composite is in a run of over six variants.
-    224, // A dataset of only structural types has an uncalled segment over a called block.
-    242, // A partial `all` has an entry without a witness.
-    248, // People with an unknown value are carriers, and also have related variants and filtered calls.
-    259, // A region has only the flank of a symbolic allele.
-    341, // A flank is between the starts of two rows that reach into a region.
-    370, // An empty file of several people is in a call set of gVCFs.
+const REGRESSION_SEEDS: [u64; 10] = [
+    211,   // A region's composite is in a run of over six variants.
+    224,   // A dataset of only structural types has an uncalled segment over a called block.
+    242,   // A partial `all` has an entry without a witness.
+    248,   // People with an unknown value are carriers, and also have related variants and filtered calls.
+    259,   // A region has only the flank of a symbolic allele.
+    341,   // A flank is between the starts of two rows that reach into a region.
+    370,   // An empty file of several people is in a call set of gVCFs.
+    21027, // Only people whose call set does not cover a duplication are called at its position.
+    21032, // With `all`, a dataset has an absent entry, and a hidden record of the other one.
+    21062, // With `all`, every entry exists in a dataset with uncounted evidence, and a carrier may be hidden.
 ];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 /// The five shapes of regions can have consequences, and their two counts `min_dosage`, with and without those.
@@ -65,7 +69,12 @@ fn compute_groups(oracle: &Oracle, target: &Target, result: &Value) -> Value {
 }
 
 /// The carriers of an entry who have an unknown value are known not to carry all entries, if `result` is absent.
-fn is_absent(result: &Value) -> bool {
+/// With `all`, a dataset that may hide a carrier is not absent, even if one of its entries is.
+fn is_absent(oracle: &Oracle, target: &Target, result: &Value) -> bool {
+    if matches!(target, Target::List(queries, Some(Combine::All)) if queries.len() > 1 && oracle.may_hide_carrier(queries))
+    {
+        return false;
+    }
     let is_decided =
         |entry: &Value| entry["exists"].is_boolean() || entry["verdict_reasons"] == json!(["unknown_values"]);
     result["exists"] == false && result["variants"].as_array().into_iter().flatten().all(is_decided)
@@ -84,7 +93,8 @@ fn compute_dataset_entries(oracle: &Oracle, question: &Question) -> Vec<Value> {
             entry["records"] =
                 rows.map(|row| select_fields(row, &["position", "end", "alt", "carrier_count"])).collect();
         }
-        let has_entry = result["exists"] == true || is_absent(&result) && oracle.is_covered(&question.target);
+        let has_entry = result["exists"] == true
+            || is_absent(&oracle, &question.target, &result) && oracle.is_covered(&question.target);
         entries.extend(has_entry.then(|| merge_fields(entry, json!({"id": dataset.id}))));
     }
     entries
@@ -106,7 +116,8 @@ fn compute_site_entry(oracle: &Oracle, target: &Target, site_index: usize, is_fi
         for name in ["carrier_count", "allele_count"] {
             entry.get_mut(name).into_iter().for_each(|count| *count = json!((!is_filtered).then_some(0)));
         }
-        let is_each_absent = relevant_datasets.iter().all(|dataset| is_absent(&dataset.compute_result(target)));
+        let is_each_absent =
+            relevant_datasets.iter().all(|dataset| is_absent(dataset, target, &dataset.compute_result(target)));
         entry["exists"] = json!((is_each_absent && !relevant_datasets.is_empty()).then_some(false));
     }
     (!oracle.cohorts.is_empty()).then(|| merge_fields(entry, json!({"id": id, "state": "complete"})))

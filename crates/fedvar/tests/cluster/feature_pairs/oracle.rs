@@ -267,7 +267,7 @@ impl<'a> Oracle<'a> {
     }
 
     /// Returns whether somebody may carry all of `queries` in calls that the question hides.
-    fn may_hide_carrier(&self, queries: &[Variant]) -> bool {
+    pub fn may_hide_carrier(&self, queries: &[Variant]) -> bool {
         let undecided_cohorts =
             self.cohorts.iter().filter(|cohort| !cohort.undecided_people.is_empty()).map(|cohort| {
                 let people = cohort.undecided_people.clone();
