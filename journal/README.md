@@ -14,6 +14,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [call-quality](call-quality.md): Call quality is judged when a file is decoded
 - [call-sets](call-sets.md): Coverage belongs to a call set
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
+- [check-of-clients](check-of-clients.md): The check of the clients
 - [check-of-targets](check-of-targets.md): Is a gene or a protein query absent only if nothing carried could be it?
 - [circuit-breaker](circuit-breaker.md): One circuit breaker for objects and sites
 - [cluster-time](cluster-time.md): One node's clock and settings
