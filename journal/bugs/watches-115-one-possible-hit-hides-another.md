@@ -14,6 +14,13 @@ A new reason beside a loss is none, because a hit hides most reasons. `withheld_
 
 Adding the flag to the count was the smaller change, and is wrong: in a region, a carrier with unknown values replaces the reason `filtered`, so the sum stays 1.
 
-**Cost.** A watch with a hit now also reports the carriers of related variants. A second withheld or filtered call gives no event, as the query does not change.
+Another tester then showed a second withheld carrier in a region, which changes no query. New content of such a dataset without a rise now gives the error `withheld_calls` for a week.
 
-**Tests.** The first three in `tests/watches/test_possible_hits.py`, and `further_reason_or_person_is_a_possible_hit`.
+| Option | Outcome |
+| --- | --- |
+| Count the rows with a withheld call | Not built. A row can be in several blocks and tasks, and a second carrier of one variant would still be silent. |
+| A `possible_hit` for each release | Rejected. Most would be false, and each reaches the webhook. |
+
+**Cost.** A watch with a hit now also reports the carriers of related variants. A second filtered call gives neither an event nor an error, as the query does not change.
+
+**Tests.** The first four in `tests/watches/test_possible_hits.py`, and `further_reason_or_person_is_a_possible_hit`.

@@ -28,4 +28,4 @@ other than a new read keep the former. So does a registration whose files, setti
 
 **Cost.** Three fields in the catalog, and one more hash of each sheet with queryable columns. After a new summary, a cleared row of a withdrawn person, or a change of the leader in between, the watch cannot know, and gives the possible hit.
 
-**Tests.** The last three in `tests/watches/test_possible_hits.py`, `test_withdrawal_that_a_new_summary_repeats_gives_no_error`, and `rise_can_be_hidden_only_by_new_withdrawals_beside_new_content`.
+**Tests.** The last three in `tests/watches/test_possible_hits.py`, `test_withdrawal_that_a_new_summary_repeats_gives_no_error`, and `rise_of_a_count_can_be_hidden_only_by_new_withdrawals_beside_new_content`.

@@ -66,6 +66,23 @@ def test_withheld_call_gives_an_event_also_beside_a_hit(members, target, carrier
     assert cohort.list_kinds(1) == ["possible_hit"]
 
 
+def test_new_data_beside_withheld_calls_gives_an_error(members):
+    """The query is the same with a second withheld carrier."""
+    cohort = Cohort(members, 5, 10)
+    for person, call in zip(cohort.people, ["0/1", "0/0", "./.", "./.", "./."], strict=False):
+        person[0] = call
+    cohort.write_file()
+    cohort.register_sheet()
+    members.create_watch(REGION, **CASES)
+    cohort.register_sheet()
+    members.wait_for_evaluation()
+    assert members.list_error_codes() == [None]
+    cohort.write_file(format_snv(340, " ".join(["0/0", "0/1"] + ["./."] * 3 + ["0/0"] * 10)))
+    cohort.register_sheet()
+    wait_until(lambda: members.list_error_codes() == ["withheld_calls"])
+    assert members.client.list_watch_events() == []
+
+
 def test_carrier_of_a_related_variant_beside_a_hit_gives_an_event(members):
     cohort = Cohort(members, 2, 0)
     cohort.people[0][0] = "0/1"

@@ -23,6 +23,14 @@ pub struct Rise {
     pub datasets: Vec<Name>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HidingCause {
+    /// A new hit can have replaced that of a withdrawn person.
+    Withdrawal,
+    /// No query shows how many calls are withheld.
+    WithheldCalls,
+}
+
 /// The state of a dataset in which it was counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataState {
@@ -208,19 +216,23 @@ impl SiteCounts {
         self.0.get(id).and_then(|counts| counts.findings.get(&entry_index)).copied().unwrap_or_default()
     }
 
-    /// Returns whether a new hit can have replaced that of a withdrawn person without a rise. That needs a dataset
-    /// with both a withdrawal and new content since `previous`.
-    pub fn may_hide_rise(&self, previous: &Self) -> bool {
-        self.0.iter().any(|(id, counts)| {
-            let states = previous.0.get(id).and_then(|earlier| earlier.state).zip(counts.state);
-            let has_no_rise = |(&entry_index, &finding): (&u32, &Finding)| {
-                compare_findings(previous.get_finding(id, entry_index), finding).is_none()
+    /// Returns why the new content of a dataset since `previous` can have a hit that gives no rise.
+    pub fn find_hidden_rise(&self, previous: &Self) -> Option<HidingCause> {
+        let find_cause = |(id, counts): (&Name, &DatasetCounts)| {
+            let (earlier, current) = (previous.0.get(id)?.state?, counts.state?);
+            let find_entry_cause = |(&entry_index, &finding): (&u32, &Finding)| {
+                if compare_findings(previous.get_finding(id, entry_index), finding).is_some() {
+                    None
+                } else if current.withdrawal_commit_count != earlier.withdrawal_commit_count {
+                    Some(HidingCause::Withdrawal)
+                } else {
+                    finding.reasons.contains(VerdictReason::WithheldCalls).then_some(HidingCause::WithheldCalls)
+                }
             };
-            states.is_some_and(|(earlier, current)| {
-                current.withdrawal_commit_count != earlier.withdrawal_commit_count
-                    && current.content_version != earlier.content_version
-            }) && counts.findings.iter().any(has_no_rise)
-        })
+            (current.content_version != earlier.content_version)
+                .then(|| counts.findings.iter().find_map(find_entry_cause))?
+        };
+        self.0.iter().find_map(find_cause)
     }
 
     fn sum_datasets(&self) -> BTreeMap<u32, Total> {
@@ -303,7 +315,7 @@ mod tests {
     }
 
     #[test]
-    fn rise_can_be_hidden_only_by_new_withdrawals_beside_new_content() {
+    fn rise_of_a_count_can_be_hidden_only_by_new_withdrawals_beside_new_content() {
         let create_counts = |finding, withdrawal_commit_count, content_version| {
             let state = Some(DataState { withdrawal_commit_count, content_version });
             SiteCounts::from_iter([(
@@ -313,12 +325,12 @@ mod tests {
         };
         let previous = create_counts(create_count(2), 5, 7);
         let may_hide_rise = |(count, commit_count, version)| {
-            create_counts(create_count(count), commit_count, version).may_hide_rise(&previous)
+            create_counts(create_count(count), commit_count, version).find_hidden_rise(&previous).is_some()
         };
         assert_eq!([(2, 6, 8), (1, 6, 8)].map(may_hide_rise), [true; 2]);
         assert_eq!([(3, 6, 8), (2, 5, 8), (2, 6, 7)].map(may_hide_rise), [false; 3]);
-        assert!(create_counts(create_possible_hit(0, 1, &[UnknownValues]), 6, 8).may_hide_rise(&previous));
-        assert!(!SiteCounts::default().may_hide_rise(&previous));
+        assert!(create_counts(create_possible_hit(0, 1, &[UnknownValues]), 6, 8).find_hidden_rise(&previous).is_some());
+        assert_eq!(SiteCounts::default().find_hidden_rise(&previous), None);
     }
 
     #[test]

@@ -13,6 +13,7 @@ use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::{Digest, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::counts::HidingCause;
 use crate::migration::repair_echo;
 use crate::rights::Credential;
 
@@ -214,28 +215,40 @@ pub struct Status {
     #[serde(default)]
     pub warning: Option<QueryFailure>,
     #[serde(default)]
-    pub unseen_withdrawal: Option<UnseenWithdrawal>,
+    pub hidden_rise: Option<HiddenRise>,
 }
 
-/// The latest change of which [`crate::counts::SiteCounts::may_hide_rise`] held.
+/// The latest change that can have added a carrier without an event.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct UnseenWithdrawal {
+pub struct HiddenRise {
     pub site: Name,
     pub time_ms: u64,
+    pub cause: HidingCause,
 }
 
-impl UnseenWithdrawal {
+impl HiddenRise {
     /// It cannot be resolved, so a document has it as its `error` for this long.
     const REPORT_DURATION_MS: u64 = 7 * 86_400_000;
 
     pub fn build_failure(self, now_ms: u64) -> Option<QueryFailure> {
         let (site, time) = (self.site, format_time(self.time_ms));
-        let message = format!(
-            "site {site} had both withdrawals and new data at {time}, so a new carrier can have replaced a withdrawn \
-             one without an event"
-        );
-        (now_ms < self.time_ms + Self::REPORT_DURATION_MS)
-            .then(|| QueryFailure { code: "unseen_withdrawal".into(), message })
+        let (code, message) = match self.cause {
+            HidingCause::Withdrawal => (
+                "unseen_withdrawal",
+                format!(
+                    "site {site} had both withdrawals and new data at {time}, so a new carrier can have replaced a \
+                     withdrawn one without an event"
+                ),
+            ),
+            HidingCause::WithheldCalls => (
+                "withheld_calls",
+                format!(
+                    "site {site} had new data at {time} in a dataset that withholds calls of the target, so a new \
+                     carrier's call can be withheld without an event; ask its steward, or watch without people"
+                ),
+            ),
+        };
+        (now_ms < self.time_ms + Self::REPORT_DURATION_MS).then(|| QueryFailure { code: code.into(), message })
     }
 }
 

@@ -92,7 +92,7 @@ fn read_document(
     let status: Status = records.get_record(&key)?.0.unwrap_or_default();
     let Definition { id, label, created_at, query, request, .. } = definition;
     let error = status.error.or(status.warning).or_else(|| check_echo(&query).filter(|_| request.is_none()));
-    let error = error.or_else(|| status.unseen_withdrawal?.build_failure(now_ms));
+    let error = error.or_else(|| status.hidden_rise?.build_failure(now_ms));
     let query = remove_derived_regions(query);
     let state = if status.is_active { WatchState::Active } else { WatchState::Starting };
     Ok(WatchDocument { id: id.to_string(), owner: owner.into(), label, state, created_at, query, error })

@@ -12,11 +12,9 @@ use tokio::time::Instant;
 use super::Evaluation;
 use super::queries::BatchResult;
 use crate::batches::{DueSite, Member};
-use crate::counts::{DatasetCounts, EntryFindings, Rise, SiteCounts};
+use crate::counts::{DatasetCounts, EntryFindings, HidingCause, Rise, SiteCounts};
 use crate::events::format_event_id;
-use crate::format::{
-    Definition, Kind, Notification, SiteKey, SiteProgress, StoredEvent, UnseenWithdrawal, format_time,
-};
+use crate::format::{Definition, HiddenRise, Kind, Notification, SiteKey, SiteProgress, StoredEvent, format_time};
 use crate::progress::find_common_fingerprints;
 use crate::sites::SiteVersion;
 use crate::store::{MAX_REMOVAL_COUNT, remove_event};
@@ -67,7 +65,7 @@ impl Evaluation<'_> {
             }
             let id = &self.progress.sites[number].0.0;
             for watch in &mut self.watches {
-                watch.is_changed |= watch.status.unseen_withdrawal.take_if(|unseen| unseen.site == id).is_some();
+                watch.is_changed |= watch.status.hidden_rise.take_if(|rise| rise.site == id).is_some();
             }
             (self.progress.sites[number], self.is_progress_due) = (SiteProgress(SiteKey::default(), None), true);
             self.commit_changes().await?;
@@ -153,9 +151,10 @@ impl Evaluation<'_> {
                 self.transaction.remove_record(build_key(definition.id));
             }
             let watch = &mut self.watches[watch_index];
-            if may_hide_rise || counts.may_hide_rise(&previous) {
+            if let Some(cause) = may_hide_rise.then_some(HidingCause::Withdrawal).or(counts.find_hidden_rise(&previous))
+            {
                 let time_ms = self.service.ledger.get_unix_time_ms();
-                watch.status.unseen_withdrawal = Some(UnseenWithdrawal { site: version.key.0.clone(), time_ms });
+                watch.status.hidden_rise = Some(HiddenRise { site: version.key.0.clone(), time_ms, cause });
             }
             watch.status.answered_sites.insert(number);
             if is_whole {
