@@ -15,6 +15,8 @@
 **Fix.** Each commit states it, in `Dataset::lineage`: the latest version that can have added a hit, and the number of commits with a withdrawal. A withdrawal, a changed file, and the service's own updates
 other than a new read keep the former. So does a registration whose files, settings and counted people are those of the active dataset, and whose sheet differs only in `withdrawn`.
 
+At first, only a sheet's withdrawals were counted. A tester showed that a summary without a sheet then replaced a carrier in silence (`test_summary_that_withdraws_a_carrier_and_adds_another_gives_an_error`).
+
 - The baseline compares that version.
 - Between two versions with the same content, only a higher count gives an event. A reason that appears then is not stored, so the next new data gives a `possible_hit`: it can hide a carrier from then on.
 - If both have changed, any finding that has not risen gives `unseen_withdrawal`, also one without a count.

@@ -298,6 +298,24 @@ def test_withdrawal_that_a_new_summary_repeats_gives_no_error(members):
     assert (members.client.list_watch_events(), members.list_error_codes()) == ([], [None, None])
 
 
+def test_summary_that_withdraws_a_carrier_and_adds_another_gives_an_error(members):
+    federation = members.federation
+    for name, position in (("P0", 600), ("P1", 300), ("P2", 300)):
+        federation.write_vcf(name, name, [format_snv(position)])
+
+    def register_release(*rows):
+        federation.write_table("manifest.tsv", "path", *(f"{row.split()[0]}.vcf.gz" for row in rows))
+        federation.write_table("sheet.tsv", "sample withdrawn", *rows)
+        options = ["--manifest", "manifest.tsv", "--output", "summary", "--samples", "sheet.tsv"]
+        federation.run_command("summarize", *options)
+        members.register_carriers(0, dataset="lab", files=[], summary_path="summary")
+
+    register_release("P0 no", "P1 no")
+    members.create_watch("chr1:300:A:G")
+    register_release("P0 no", "P1 yes", "P2 no")
+    wait_until(lambda: members.list_error_codes() == ["unseen_withdrawal"])
+
+
 def test_site_that_is_too_slow_fails_only_its_own_counts(members):
     watch_id = members.create_watch("chr1")
     members.federation.add_dataset(write_large_vcf(members.federation), dataset_id="large", site_id="b")

@@ -295,13 +295,18 @@ fn have_same_definition(first: &Dataset, second: &Dataset) -> bool {
 }
 
 /// Returns the lineage of `new`. `active` has the withdrawals of its sheet.
-fn derive_lineage(active: (&Dataset, &DatasetFiles), new: (&Dataset, &DatasetFiles)) -> Lineage {
+fn derive_lineage(active: (&Dataset, &Arc<DatasetFiles>), new: (&Dataset, &Arc<DatasetFiles>)) -> Lineage {
     let get_values_digest = |files: &DatasetFiles| files.sheet.as_ref().and_then(|sheet| sheet.values_digest);
     let generalized_person_counts = active.0.generalized_person_counts.clone();
     let is_same = have_same_definition(active.0, &Dataset { generalized_person_counts, ..new.0.clone() })
         && have_same_data(active.1, new.1)
         && get_values_digest(active.1) == get_values_digest(new.1);
-    if is_same { active.0.continue_lineage() } else { Lineage { content_version: None, ..active.0.lineage } }
+    // Those of a summary arrive together with its data.
+    let has_withdrawal = !collect_withdrawals(Some(new.1)).is_subset(&collect_withdrawals(Some(active.1)));
+    Lineage {
+        content_version: is_same.then(|| active.0.get_content_version()),
+        withdrawal_commit_count: active.0.lineage.withdrawal_commit_count + u32::from(has_withdrawal),
+    }
 }
 
 impl ValidatedDataset {
