@@ -15,8 +15,8 @@ use crate::raft::log::Log;
 use crate::raft::snapshot::IncomingSnapshot;
 use crate::raft::{Entry, LogId, StoredMembership, Vote};
 use crate::repair::checkpoint::{Checkpoint, renew_checkpoint_before_purge};
-use crate::repair::local::{DAMAGED_PREFIX, LOSS_KEY, Loss, open_stores};
-use crate::repair::position::{LOST_LOG_ID_KEY, recover_applied_log_id};
+use crate::repair::local::{DAMAGED_PREFIX, LOSS_KEY, Loss, open_stores, remove_stores};
+use crate::repair::position::{LOST_LOG_ID_KEY, has_never_voted, recover_applied_log_id};
 use crate::repair::salvage::open_salvage_store;
 use crate::state::{STATE_TABLES, read_progress};
 
@@ -82,12 +82,13 @@ impl Stores {
         let open = {
             let disk = disk.clone();
             move || {
-                Ok((
-                    open_stores(&*disk, new_generation, is_state_damaged)
-                        .inspect_err(|_| disk.report_failed_start())?,
-                    disk.list_stores()?,
-                    open_salvage_store(&*disk),
-                ))
+                let stores = open_stores(&*disk, new_generation, is_state_damaged)
+                    .inspect_err(|_| disk.report_failed_start())?;
+                // A damaged store would prevent the creation of the cluster, which this node had only begun.
+                if has_never_voted(&*disk) {
+                    remove_stores(&*disk, |name| name.starts_with(DAMAGED_PREFIX))?;
+                }
+                Ok((stores, disk.list_stores()?, open_salvage_store(&*disk)))
             }
         };
         let (((log_store, log_index), state), names, salvage_store) = disk.run_blocking(open).await?;

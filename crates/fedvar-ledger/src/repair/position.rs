@@ -65,6 +65,13 @@ pub fn read_cluster_id(disk: &dyn Disk) -> Option<u64> {
     decode_value::<Position>(&disk.read_position()?.bytes).ok()?.cluster_id
 }
 
+/// Returns whether the record shows that this disk has never held a vote, and has therefore acknowledged nothing.
+pub fn has_never_voted(disk: &dyn Disk) -> bool {
+    let stored = disk.read_position().filter(|stored| stored.is_latest);
+    let position = stored.and_then(|stored| decode_value::<Position>(&stored.bytes).ok());
+    position.is_some_and(|position| position.vote.is_none() && !position.is_unknown)
+}
+
 pub fn encode_applied_position(cluster_id: Option<u64>, applied_log_id: Option<LogId>) -> Bytes {
     encode_value(&(cluster_id, applied_log_id))
 }

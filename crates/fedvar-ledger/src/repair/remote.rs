@@ -98,5 +98,9 @@ pub async fn fetch_state(node: &Node, stores: &Stores) -> LedgerResult<()> {
             Err(error) => tracing::warn!(%error, address, "cannot copy the ledger's state"),
         }
     }
-    Err(LedgerError::NoQuorum("its state is damaged, and no reachable member has one that its log continues".into()))
+    Err(LedgerError::NoQuorum(
+        "its state is damaged, and no reachable member has one that its log continues; start every voter, and if this \
+         lasts, restore its directory or run `fedvar coordinator --force-new-cluster` on the best survivor"
+            .into(),
+    ))
 }

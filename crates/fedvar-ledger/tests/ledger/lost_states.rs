@@ -113,13 +113,13 @@ async fn damaged_log_and_state_beside_an_older_disk_lose_no_write() {
     }
 }
 
-async fn assert_third_voter_refuses(cluster: &mut Cluster, third_index: usize, description: &str) {
+async fn assert_node_refuses(cluster: &mut Cluster, asked_index: usize, description: &str) {
     for _ in 0..2 {
         for node_index in 0..3 {
             cluster.start_node(node_index).await;
         }
         sleep(Duration::from_secs(20)).await;
-        let error = cluster[third_index].read_catalog().await.map(|catalog| catalog.version).unwrap_err();
+        let error = cluster[asked_index].read_catalog().await.map(|catalog| catalog.version).unwrap_err();
         assert!(error.to_string().contains("--force-new-cluster"), "{description}: {error}");
         cluster.stop_all().await;
     }
@@ -140,7 +140,7 @@ async fn emptied_disk_beside_a_copy_that_the_third_voter_has_seen_advance_is_ref
         cluster.stop_all().await;
         cluster.disks.remove(&emptied_index);
         let newest_disk = cluster.disks.insert(older_index, older_disk).unwrap();
-        assert_third_voter_refuses(&mut cluster, third_index, &format!("rotation {rotation}")).await;
+        assert_node_refuses(&mut cluster, third_index, &format!("rotation {rotation}")).await;
         cluster.disks.insert(older_index, newest_disk);
         assert_site_is_served(cluster, "last").await;
     }
@@ -158,7 +158,7 @@ async fn lost_stores_beside_an_older_disk_are_refused_after_a_power_loss() {
     cluster.stop_all().await;
     cluster.disks.insert(follower_index, older_disk);
     cluster.disks[&leader_index].remove_store("log").unwrap();
-    assert_third_voter_refuses(&mut cluster, third_index, "a lost log").await;
+    assert_node_refuses(&mut cluster, third_index, "a lost log").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -182,6 +182,39 @@ async fn new_cluster_survives_a_lost_disk_beside_a_voter_that_was_cut_off_at_its
         cluster.wait_until_ready().await;
         assert!(cluster[2].read_catalog().await.unwrap().sites.contains_key("s1") || !is_acknowledged);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_is_created_again_if_the_only_log_is_damaged_before_any_vote() {
+    let mut cluster = Cluster::new(3, LedgerConfig::default());
+    for node_index in 0..3 {
+        cluster.start_node(node_index).await;
+    }
+    // The creator waits until this voter has stored the cluster's ID.
+    cluster.disks[&2].set_hung(true);
+    sleep(Duration::from_secs(2)).await;
+    cluster.stop_node(0).await;
+    assert_eq!(cluster.disks[&0].count_keys(Table::Log), 1);
+    cluster.disks[&0].damage_value("log", Table::Log, |_| 0);
+    cluster.start_node(0).await;
+    cluster.disks[&2].set_hung(false);
+    cluster.wait_until_ready().await;
+}
+
+/// The emptied voter had the only other copy of the entries that the damaged one has purged.
+#[tokio::test(start_paused = true)]
+async fn lost_state_and_checkpoint_that_no_log_reaches_name_the_remedy() {
+    let mut cluster = Cluster::start(3, LedgerConfig { retained_log_kib: 1, ..Default::default() }).await;
+    cluster.stop_node(2).await;
+    for site_index in 0..40 {
+        add_site(&cluster[0], &format!("s{site_index}")).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    cluster.stop_all().await;
+    cluster.disks[&0].damage_value("", Table::Catalog, |_| 0);
+    cluster.disks.remove(&1);
+    assert_node_refuses(&mut cluster, 2, "the lagging voter").await;
+    assert_node_refuses(&mut cluster, 0, "the damaged voter").await;
 }
 
 #[tokio::test(start_paused = true)]

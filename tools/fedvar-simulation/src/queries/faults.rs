@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fedvar_ledger::disk::Table;
+use fedvar_ledger::disk::{ALL_KEYS, Disk, MemoryDisk, Table};
 use fedvar_results::directory::Directory;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -99,6 +99,23 @@ impl Faults {
         });
         let has_damaged_store = self.repairs.iter().any(|(_, repair)| matches!(repair, Repair::CyclePower(_)));
         self.recovering_indexes.is_empty() && self.damaged_file.is_none() && !has_damaged_store
+    }
+
+    /// Returns whether each intact disk has the whole log of coordinator `index`. Otherwise the entries that it has
+    /// purged can be gone with its state, its checkpoint and one more disk.
+    fn is_log_copied(&self, index: usize) -> bool {
+        let find_last_key = |disk: &MemoryDisk| {
+            let log = disk.open_store("log", &[Table::Log]).ok()?;
+            log.scan(Table::Log, ALL_KEYS).flatten().last().map(|(key, _)| key)
+        };
+        let [lossy_keys, whole_keys] = [|_| 0, |count| count].map(|choose_kept_count: fn(usize) -> usize| {
+            let disks =
+                self.coordinators.iter().map(|host| host.get_disk().ledger.copy_after_power_loss(choose_kept_count));
+            Vec::from_iter(disks.map(|disk| find_last_key(&disk)))
+        });
+        let mut other_indexes =
+            (0..lossy_keys.len()).filter(|other| *other != index && !self.recovering_indexes.contains(other));
+        whole_keys[index].is_some() && other_indexes.all(|other| lossy_keys[other] >= whole_keys[index])
     }
 
     fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
@@ -231,7 +248,7 @@ impl Faults {
                 disk.set_hung(true);
                 ("hung disks", vec![Repair::ResetDisk(disk)])
             }
-            26 if self.checkpoint_damage_index.is_none_or(|other| other == index) => {
+            26 if self.checkpoint_damage_index.is_none_or(|other| other == index) && self.is_log_copied(index) => {
                 // Its log is intact, so it does not count as a lost disk, and another disk can be lost beside it.
                 self.checkpoint_damage_index = Some(index);
                 for store in ["state", "checkpoint"] {
