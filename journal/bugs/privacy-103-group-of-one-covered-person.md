@@ -11,7 +11,7 @@ A class had at least 5 people, but a count is about those who are covered at its
 
 | Option | Result |
 | --- | --- |
-| At each locus, treat a group with too few covered people as undecided | Two larger groups can differ by one covered person, so each class would need the test, and the undecided pool too, in every path of the evaluator. Not built. |
+| At each locus, treat a group with too few covered people as undecided | Two larger groups can differ by one covered person, so each class would need the test, and the undecided pool too, in every path of the evaluator. It was [added later](#missing-calls-own-targets-and-intersections). |
 | A table by sex only for queries on X and Y | A list can have an autosomal variant beside one on X, so that variant could be read under both tables, whose difference isolates people. |
 | Generalize each stratum by itself | Chosen. A stratum is a true sex with a set of kinds of coverage: a class of variants, listed or sequenced, in some targets or everywhere. |
 
@@ -39,23 +39,42 @@ A subset is the set of people who cover some locus for some class of variants, b
 and each sex of an undeclared column `sex` or `gender`, if the dataset has X or Y. The worker generalizes the sheet, adds each subset that has 1 to 4 people of a class or of one of its strata, and repeats that.
 After four rounds, it adds all. A sheet's load then costs up to five generalizations, and one if no subset isolates anybody. A query costs nothing more.
 
+## Missing calls, own targets and intersections
+
+These are known only at the locus, so the rule is one of the evaluator (`cohorts.rs`). At each variant, a class is *isolated* if it has genotyped people, but at most half of `min_cohort_size`: 1 or 2 of 5.
+Their calls are withheld, with those of donors up to 3, if one of them is a carrier's. Every selection and group is a union of classes, and the rule does not depend on the query, so no difference of answers isolates anybody.
+Haploid and other calls are judged separately. The people count as missing, the dataset is named in `uncounted_datasets`, and a miss is inconclusive with `withheld_calls`.
+
+| Option | Why it lost |
+| --- | --- |
+| Withhold a class below `min_cohort_size` genotyped people | One missing call hides a class of 5. In classes of 5, that hid counts at 17 of 17 variants of 1000 Genomes' chr20, and at 30 of 109 of `volvox.test.vcf.gz`. |
+| Withhold a class, or the dataset, for a whole task | One variant would cost a region all its counts, and the difference of two regions shows which. |
+| Move the isolated people to the group of hidden values | The count of everybody minus the selections is theirs again, and a person's group would differ between the variants of a list. |
+| Count the withheld carriers without a group | `combine: all` with a known variant tells them apart. |
+| Keep a summary's stored dosages for regions | They include the withheld calls, so the difference from the rows shows them for every 4 to 8 pages. |
+
+**Cost.** An untrusted user's count of a region with `people` or `group_by` reads all its Calls pages, and no longer only its edges. Other queries, trusted users and a `min_cohort_size` of 1 pay nothing.
+These are for 100,000 people of `peak` in a dataset summary with 80 classes, with a warm cache on a busy machine:
+
+| Region | Without the rule | With it |
+| --- | --- | --- |
+| One base | 3 ms, 0.06 MB read once | 6 ms, 0.06 MB |
+| 80 kb | 6 ms, 0.4 MB | 30 ms, 0.7 MB |
+| 2.5 Mb | 8 ms, 0.6 MB | 600 ms, 20 MB |
+
+A whole real chromosome is therefore a scan of gigabytes, as it is with a filter on consequences. A summary could avoid that by marking the intervals without a missing call.
+
 ## What remains
 
-**Missing calls** are known only at the locus, so the rule would be one of the evaluator: hide the classes that have 1 to 4 called people at a variant. A script applied that rule to the three public cohorts with missing calls, in classes of consecutive samples:
-
-| File | People | Variants | With a class to hide, at a class size of 5, 10 and 50 | Classes that a count of the whole file would hide |
-| --- | --- | --- | --- | --- |
-| `volvox.test.vcf.gz` | 1,094 | 109 | 30, 30, 30 | 215 of 218, 102 of 109, 20 of 21 |
-| 1000 Genomes phase 3, chr20 | 2,535 | 17 | 17, 0, 0 | 341 of 507, 0, 0 |
-| `chr22.vcf.gz` of bio2zarr | 100 | 100 | 100, 100, 0 | all, all, 0 |
-
-So most counts with `people` would stop being exact. A rule for single variants alone protects nobody, because a region of one base, or the difference of two regions, gives the same count. It was not built.
-A fix needs each person's missing calls at registration, which only a summary could store.
-
-Also open are the up to 10% in which a person's own targets differ from the others', the contigs after the 25th, and the gaps that a withdrawal opens in a registered summary. A locus that only one person
-of the whole dataset covers shows their genotype without any group. The counts that registration prints are those of one stratum, so they can be too low.
+- 3 or 4 genotyped people of a class are shown. That is below `min_cohort_size`, and the price of exact counts beside a few missing calls.
+- If no isolated person and no donor is a carrier, nothing is withheld, so a user can learn that one person lacks a variant. Withholding those would make every miss inconclusive.
+- Evidence without genotypes at a long interval is not withheld. It gives a verdict, and no count.
+- A row that a block repeats from an earlier one is judged by who is covered at the block's first base.
+- Each value of `calls` is judged by itself, so the difference of two can be one low-quality call.
+- A locus that only one person of the whole dataset covers shows their genotype without any group. That is an [assumption](../../docs/internals/promises.md).
+- The counts that registration prints are those of one stratum, so they can be too low.
 
 ## Tests
 
 `no_selection_isolates_people_among_those_who_are_covered`, `no_subset_isolates_people_and_a_harmless_one_hides_no_value`, the `test_no_group_has_one_*` tests, and
-`test_coverage_hides_values_only_if_it_leaves_too_few_of_a_group`. `test_no_group_has_one_called_person` is expected to fail.
+`test_coverage_hides_values_only_if_it_leaves_too_few_of_a_group`. Of the 18 cases of `test_withheld_calls.py`, 17 fail without the rule. They replace `test_no_group_has_one_called_person`, which was expected to fail.

@@ -31,6 +31,16 @@ def test_no_group_has_one_person_with_a_file_of_a_contig(federation, is_summary)
     assert sorted(filter(None, sizes)) == [5, 6]
 
 
+def test_gap_of_a_removed_shard_starts_at_a_short_neighbor(federation):
+    """The catalog stores the first shard as position 1,536."""
+    shards = {"first": range(1100, 1300, 10), "middle": range(1300, 60_000, 10), "last": range(60_000, 72_000, 10)}
+    first, middle, last = (federation.write_vcf(name, "P1", map(format_snv, shards[name])) for name in shards)
+    for paths, expected_verdict in [([first, middle, last], "present"), ([first, last], "inconclusive")]:
+        federation.add_dataset(*paths)
+        assert federation.get_result(variant="chr1:1400:A:G")["verdict"] == expected_verdict
+        assert federation.get_result(variant="chr1:1200:A:G")["carrier_count"] == 1
+
+
 def test_watch_of_a_mitochondrial_identifier_can_name_hg19(federation):
     identifiers_path = federation.write_table(
         "ids.vcf", "##fileformat=VCFv4.2", "#CHROM POS ID REF ALT QUAL FILTER INFO", "chrM 3243 rs199474657 A G . . ."

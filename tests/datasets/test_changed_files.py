@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.cluster import start_cluster
@@ -29,6 +31,11 @@ def site(tmp_path, request):
 def register_files(site, person=None, numbers=(1, 2, 3), **fields):
     files = [{"path": f"{number}.vcf.gz", "person": person or f"00{number}"} for number in numbers]
     site.service.register_resource("datasets/d", {"site": "a", "assembly": "test", "files": files, **fields})
+
+
+def write_more_files(site):
+    for number in (4, 5, 6):
+        write_dataset(site.directory / f"{number}.vcf", [(number * 10**6, "A", "G", ".", "0/1")])
 
 
 def query_state(site, **target):
@@ -79,14 +86,43 @@ def test_recheck_skips_no_file_that_queries_read(site):
 
     site.RequestHandlerClass = RecordingHandler
     # Of one person's five shards, a query of the first does not confirm the third.
-    for number in (4, 5):
-        write_dataset(site.directory / f"{number}.vcf", [(number * 10**6, "A", "G", ".", "0/1")])
+    write_more_files(site)
     register_files(site, person="001", numbers=range(1, 6), whole_genome=True)
     assert query_file(site, 1) == "complete"
     checked_paths.clear()
     while checked_paths.count("/3.vcf.gz") < 3:
         assert query_file(site, 1) == "complete"
     assert "/1.vcf.gz" in checked_paths
+
+
+def test_registration_keeps_a_change_that_was_noticed_during_its_validation(site):
+    write_more_files(site)
+    site.service.administer("PATCH", "/v1/sites/a", {"max_concurrent_reads": 20})
+    is_waiting, may_continue = threading.Event(), threading.Event()
+
+    class WaitingHandler(SiteHandler):
+        def do_GET(self):
+            if self.path == "/6.vcf.gz":
+                is_waiting.set()
+                may_continue.wait(60)
+            super().do_GET()
+
+    def get_version():
+        return site.service.administer("GET", "/v1/datasets/d", None)["version"]
+
+    site.RequestHandlerClass = WaitingHandler
+    register_files(site, "001", range(1, 6), whole_genome=True)
+    version = get_version()
+    site.paths.clear()
+    with ThreadPoolExecutor() as pool:
+        registration = pool.submit(register_files, site, "001", range(1, 7), whole_genome=True)
+        wait_until(lambda: is_waiting.is_set() and "/1.vcf.gz" in site.paths)
+        site.etags = {"/1.vcf.gz": '"2"'}
+        assert query_file(site, 1) == "partial"
+        wait_until(lambda: get_version() != version)
+        may_continue.set()
+        registration.result()
+    assert query_file(site, 3) == "partial"
 
 
 def test_contig_without_records_needs_a_confirmed_version(site):

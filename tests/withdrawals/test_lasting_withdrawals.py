@@ -141,6 +141,16 @@ def test_removal_of_a_dataset_forgets_no_withdrawal(federation, dataset_id):
         assert get_verdict(federation) == expected_verdict
 
 
+def test_dataset_that_moves_to_another_site_leaves_its_withdrawals(federation):
+    path = register_cohort(federation, "P2 yes")
+    with federation.start_site("b"):
+        federation.add_dataset(path, site_id="b")
+        assert get_verdict(federation) == "absent"
+        federation.run_command("dataset", "remove", "lab")
+        refusal = federation.add_dataset(path, dataset_id="copy", check=False)
+        assert "withdrew from the removed dataset lab (count: 1" in refusal.stderr
+
+
 def test_other_dataset_of_the_site_needs_consent_for_a_withdrawn_name(federation):
     paths = [federation.write_vcf(name, "LAB-20391", [format_snv(200)]) for name in ("exome", "genome")]
     write_sheet(federation, "LAB-20391 yes")

@@ -2,10 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::interval::{Interval, MAX_POSITION};
+use crate::interval::{Interval, MAX_POSITION, merge_intervals};
 
 /// A gap has more bases than this.
 pub const MIN_GAP_LENGTH: u64 = 10_000;
+/// The catalog rounds clusters to cells of this length, so that a later gap is nearly that of the exact positions.
+/// It stores a cluster that lies inside one cell as the middle of that cell.
+pub const GRID_LENGTH: u64 = 1024;
 /// A gap is longer than this multiple of the mean distance between records.
 const MIN_GAP_DISTANCE_RATIO: u64 = 1000;
 /// A contig with fewer records has no gaps.
@@ -225,12 +228,19 @@ impl RecordDistribution {
         let (mut gaps, mut start) = (Vec::new(), 1);
         for cluster in self.clusters.iter().chain([&Interval::new(end, end)]) {
             if cluster.start.saturating_sub(start) > max_covered_length {
-                gaps.push(Interval::new(start, cluster.start - 1));
+                gaps.push(widen_gap(Interval::new(start, cluster.start - 1), end - 1));
             }
             start = cluster.end + 1;
         }
-        gaps
+        merge_intervals(gaps)
     }
+}
+
+/// The middle of a cell can stand for records anywhere in it, so a gap beside it includes that cell, up to `max_end`.
+pub(crate) fn widen_gap(gap: Interval, max_end: u64) -> Interval {
+    let get_margin = |bound: u64| if bound % GRID_LENGTH == GRID_LENGTH / 2 { GRID_LENGTH / 2 } else { 0 };
+    let end = (gap.end + get_margin(gap.end + 1)).min(max_end.max(gap.end));
+    Interval::new(gap.start - get_margin(gap.start - 1), end)
 }
 
 #[cfg(test)]
@@ -240,6 +250,18 @@ mod tests {
     fn distribute_records(first_position: u64, record_count: u64) -> RecordDistribution {
         let positions = Interval::new(first_position, first_position + record_count - 1);
         RecordDistribution { record_count, positions, clusters: vec![positions] }
+    }
+
+    #[test]
+    fn gap_includes_the_cell_of_a_rounded_cluster() {
+        for (position, expected) in
+            [(1536, &[(1025, 50_000)][..]), (20_992, &[(1, 50_000)]), (20_993, &[(1, 20_992), (20_994, 50_000)])]
+        {
+            let mut distribution = distribute_records(position, 1);
+            distribution.merge(&distribute_records(50_001, 9999));
+            let gaps = distribution.find_gaps(Some(60_000));
+            assert_eq!(Vec::from_iter(gaps.iter().map(|gap| (gap.start, gap.end))), expected);
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::coverage::{MIN_GAP_LENGTH, MIN_GAP_RECORD_COUNT, RecordDistribution};
+use crate::coverage::{MIN_GAP_LENGTH, MIN_GAP_RECORD_COUNT, RecordDistribution, widen_gap};
 use crate::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals};
 use crate::variant_type::TypeSet;
 
@@ -181,13 +181,13 @@ fn find_missing_shards(files: &[RecordDistribution], covers_small: bool, base_co
     for extent in extents.iter().chain([&Interval::new(end, end)]) {
         let (length, is_inner) = (extent.start.saturating_sub(start), start > 1 && extent.start < end);
         if length > min_length.max(MIN_GAP_LENGTH) {
-            gaps.targeted.push(Interval::new(start, extent.start - 1));
+            gaps.targeted.push(widen_gap(Interval::new(start, extent.start - 1), end - 1));
         } else if is_inner && covers_small && length > min_length.min(MIN_GAP_LENGTH) {
-            gaps.untargeted.push(Interval::new(start, extent.start - 1));
+            gaps.untargeted.push(widen_gap(Interval::new(start, extent.start - 1), end - 1));
         }
         start = extent.end + 1;
     }
-    FileGaps::new(merge_intervals([&*gaps.untargeted, &gaps.targeted].concat()), gaps.targeted)
+    FileGaps::new(merge_intervals([&*gaps.untargeted, &gaps.targeted].concat()), merge_intervals(gaps.targeted))
 }
 
 /// The groups that share one list of gaps.

@@ -11,7 +11,7 @@ use fedvar_protocol::person_directory::{FormerWithdrawals, Pseudonym};
 
 use super::record::RegistrationRecord;
 
-/// Returns the change that must accompany the removal of dataset `id`, if anybody has withdrawn from it.
+/// Returns the change that must accompany the removal of dataset `id` from its site, if anybody has withdrawn from it.
 pub fn retain_withdrawals(catalog: &Catalog, id: &str) -> Option<CatalogChange> {
     let (dataset, files) = (catalog.datasets.get(id)?, &catalog.dataset_files[id]);
     let people: BTreeSet<_> = files.person_directory.as_ref()?.iter_withdrawn_people().collect();

@@ -34,7 +34,7 @@ mod validation;
 mod warnings;
 mod withdrawal;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,6 +103,8 @@ struct ValidatedDataset {
     inherited_restrictions: Restrictions,
     /// Those of the replaced dataset, when its files began to be validated.
     inherited_withdrawals: BTreeSet<Pseudonym>,
+    /// That of the replaced dataset, when its files began to be validated.
+    had_changed_file: bool,
     /// A confirmation of withdrawals after this catalog version can come from a newer sheet. `None` if there is one.
     sheet_version: Option<u64>,
     /// Accounts for the memory of `files`.
@@ -218,6 +220,7 @@ async fn validate_dataset(
     }
     let inherited_withdrawals = collect_withdrawals(catalog.dataset_files.get(id));
     let active = catalog.datasets.get(id).cloned().zip(catalog.dataset_files.get(id).cloned());
+    let had_changed_file = catalog.datasets.get(id).is_some_and(|active| active.has_changed_file);
     let file_contig_limit = FileContigLimit::new(&catalog, &definition.dataset);
     let validator = Validator {
         state: &state,
@@ -259,6 +262,7 @@ async fn validate_dataset(
         assembly,
         inherited_restrictions,
         inherited_withdrawals,
+        had_changed_file,
         sheet_version,
         _attempt: attempt,
     })
@@ -335,10 +339,28 @@ impl ValidatedDataset {
                 || !collect_withdrawals(Some(files)).is_subset(&collect_withdrawals(Some(&self.files))))
     }
 
+    /// Returns whether a worker has seen a file change during the validation, which can have read it before.
+    fn may_have_changed_file(&self, catalog: &Catalog) -> bool {
+        let id = &self.dataset.id;
+        if self.had_changed_file || catalog.datasets.get(id).is_none_or(|active| !active.has_changed_file) {
+            return false;
+        }
+        let objects: HashMap<_, _> = self.files.files.iter().map(|file| (&file.data.path, &file.data)).collect();
+        catalog.dataset_files[id].files.iter().any(|file| objects.get(&file.data.path) == Some(&&file.data))
+    }
+
+    /// Returns the active dataset's version and the number of its site's former withdrawals, if the commit leaves that site.
+    fn get_departure(&self, catalog: &Catalog) -> Option<(u64, usize)> {
+        let active = catalog.datasets.get(&self.dataset.id).filter(|active| active.site != self.site.id)?;
+        Some((active.version, catalog.former_withdrawals.get(&active.site).map_or(0, |entries| entries.len())))
+    }
+
     /// Activates the dataset, if the validation holds in the current catalog and `check` accepts that catalog.
     async fn commit(&self, state: &Coordinator, check: impl Fn(&Catalog) -> ApiResult<()>) -> ApiResult<Commit> {
         let Self { dataset, files, sources, site, assembly, inherited_restrictions, inherited_withdrawals, .. } = self;
         let get_digest = |assembly: &Assembly| assembly.reference.as_ref().map(|reference| reference.digest);
+        let base_catalog = state.ledger.read_catalog().await?;
+        let departure = self.get_departure(&base_catalog);
         let check_catalog = |catalog: &Catalog| {
             let current_site = resolve_site(catalog, &site.id)?;
             if (&current_site.url, current_site.incarnation) != (&site.url, site.incarnation)
@@ -350,7 +372,7 @@ impl ValidatedDataset {
             let is_current = get_restrictions(catalog, &dataset.id) == *inherited_restrictions
                 && collect_withdrawals(catalog.dataset_files.get(&dataset.id)).is_subset(inherited_withdrawals)
                 && !self.may_undo_withdrawal(catalog);
-            if !is_current && !self.equals_active(catalog) {
+            if !(is_current && self.get_departure(catalog) == departure) && !self.equals_active(catalog) {
                 let message = "the dataset's settings or sample sheet changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
             }
@@ -360,11 +382,13 @@ impl ValidatedDataset {
             FileContigLimit::new(catalog, dataset).check_files(files)?;
             check_site_quota(catalog, &site.id, &dataset.id, Some(dataset))
         };
+        let has_changed_file = self.may_have_changed_file(&base_catalog);
         let mut changes = vec![
-            CatalogChange::PutDataset(dataset.clone(), files.clone()),
+            CatalogChange::PutDataset(Dataset { has_changed_file, ..Dataset::clone(dataset) }.into(), files.clone()),
             CatalogChange::DeleteRegistration(dataset.id.clone()),
         ];
-        changes.extend(create_purge(&state.ledger.get_local_catalog(), &dataset.id));
+        changes.extend(create_purge(&base_catalog, &dataset.id));
+        changes.extend(departure.and_then(|_| retain_withdrawals(&base_catalog, &dataset.id)));
         state.commit_checked_changes(changes, check_catalog).await
     }
 }

@@ -4,7 +4,7 @@
 //! file of few people is rounded.
 
 use fedvar_genome::call_statistics::MIN_COHORT_SAMPLE_COUNT;
-use fedvar_genome::coverage::RecordDistribution;
+use fedvar_genome::coverage::{GRID_LENGTH, RecordDistribution};
 use fedvar_genome::interval::{Interval, MAX_POSITION, complement};
 use fedvar_genome::possible_interval::Placement;
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
@@ -15,8 +15,6 @@ use itertools::Itertools;
 
 use super::record::RegistrationRecord;
 
-/// A tenth of [`fedvar_genome::coverage::MIN_GAP_LENGTH`], so that a later gap is nearly that of the exact positions.
-const GRID_LENGTH: u64 = 1024;
 /// With so many records on a contig, a file keeps the exact positions of the first and of the last.
 const MIN_SHARD_RECORD_COUNT: u64 = 100;
 

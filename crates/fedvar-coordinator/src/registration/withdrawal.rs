@@ -31,7 +31,7 @@ const MAX_NAMED_LINE_COUNT: usize = 100;
 /// These notes end the message of a refused registration.
 pub const NO_WITHDRAWAL_NOTE: &str = "\nThis request has put no withdrawal in force; the earlier ones stay.";
 pub const UNCERTAIN_WITHDRAWAL_NOTE: &str =
-    "\nThe sheet's withdrawals may not be in force: send the request again, or pause the site.";
+    "\nThe sheet's withdrawals may not be in force: send the request again, or remove the dataset.";
 const WITHHOLDING_NOTE: &str = "\nSome withdrawals of the sheet may not be in force, so the dataset is withheld from \
      all queries until a registration is accepted. Since a restore or an upgrade, the people of an active file are \
      unknown if it has changed, or if this request does not list it.";
