@@ -33,7 +33,8 @@ Each dataset's names are stored under its own key, so two records cannot be comp
 
 After the upgrade, the leader reads each dataset's names from its summary, or from one header for each list of samples, and compares them with the site's other records. A pair gets a warning on both datasets and in the log.
 The next registration of either takes all its people as added, and so is refused like a new one. A registration that adds people beside a restored dataset reads that one's names in the same way.
-A site with one dataset reads nothing. A file's `person` is in no header, so it is compared only at its dataset's next registration.
+A site with one dataset reads nothing. A file's `person` and `sample_prefix` are in no header, so they are compared only at their dataset's next registration.
+A third tester found three omissions, which are fixed: a restored backup of 0.4, a person who is reinstated after a restore, and a name that 0.4 accepted after its withdrawal from another dataset.
 
 A file that 0.4 accepted beside a summary of 0.2, under another path and `person`, is refused when that summary is rebuilt. Until then, answers name the summary as unverified.
 

@@ -42,7 +42,7 @@ After four rounds, it adds all. A sheet's load then costs up to five generalizat
 ## Missing calls, own targets and intersections
 
 These are known only at the locus, so the rule is one of the evaluator (`cohorts.rs`). At each variant, a class is *isolated* if it has genotyped people, but at most half of `min_cohort_size`: 1 or 2 of 5.
-Their calls are withheld, with those of donors up to 3, if one of them is a carrier's. Every selection and group is a union of classes, and the rule does not depend on the query, so no difference of answers isolates anybody.
+Their calls are withheld if one of them has a variant there. If they are fewer than 3, so are those of 3 donors. Every selection and group is a union of classes, and the rule does not depend on the query, so no difference of answers isolates anybody.
 Haploid and other calls are judged separately. The people count as missing, the dataset is named in `uncounted_datasets`, and a miss is inconclusive with `withheld_calls`.
 
 | Option | Why it lost |
@@ -53,6 +53,14 @@ Haploid and other calls are judged separately. The people count as missing, the 
 | Count the withheld carriers without a group | `combine: all` with a known variant tells them apart. |
 | Keep a summary's stored dosages for regions | They include the withheld calls, so the difference from the rows shows them for every 4 to 8 pages. |
 
+A third tester then found three ways around the rule:
+
+| Leak | Fix |
+| --- | --- |
+| In gVCFs, a query of another ALT showed the person as unlisted where they have a variant, and as called elsewhere. | The line of another variant counts like a carrier, also for a variant without a row. |
+| Only `high_quality` isolated two cases, and withheld one donor, whom the difference from all calls showed. | There are always 3 donors. |
+| In patients' files with one BED file and no sexes, a group's only male had all its hemizygous calls. | The people with records on Y are a subset, whatever the dataset's targets. |
+
 **Cost.** An untrusted user's count of a region with `people` or `group_by` reads all its Calls pages, and no longer only its edges. Other queries, trusted users and a `min_cohort_size` of 1 pay nothing.
 These are for 100,000 people of `peak` in a dataset summary with 80 classes, with a warm cache on a busy machine:
 
@@ -62,7 +70,7 @@ These are for 100,000 people of `peak` in a dataset summary with 80 classes, wit
 | 80 kb | 6 ms, 0.4 MB | 30 ms, 0.7 MB |
 | 2.5 Mb | 8 ms, 0.6 MB | 600 ms, 20 MB |
 
-A whole real chromosome is therefore a scan of gigabytes, as it is with a filter on consequences. A summary could avoid that by marking the intervals without a missing call.
+A whole real chromosome is therefore a scan of gigabytes, and the planner gives it the class, the tasks and the timeout of one. A summary could avoid that by marking the intervals without a missing call.
 
 ## What remains
 
@@ -71,10 +79,11 @@ A whole real chromosome is therefore a scan of gigabytes, as it is with a filter
 - Evidence without genotypes at a long interval is not withheld. It gives a verdict, and no count.
 - A row that a block repeats from an earlier one is judged by who is covered at the block's first base.
 - Each value of `calls` is judged by itself, so the difference of two can be one low-quality call.
+- Files that list only variants do not show who is male. Without a column of sexes, the only male of a class shows his calls on X and Y if the files have their own targets, or if females have records on Y.
 - A locus that only one person of the whole dataset covers shows their genotype without any group. That is an [assumption](../../docs/internals/promises.md).
 - The counts that registration prints are those of one stratum, so they can be too low.
 
 ## Tests
 
 `no_selection_isolates_people_among_those_who_are_covered`, `no_subset_isolates_people_and_a_harmless_one_hides_no_value`, the `test_no_group_has_one_*` tests, and
-`test_coverage_hides_values_only_if_it_leaves_too_few_of_a_group`. Of the 18 cases of `test_withheld_calls.py`, 17 fail without the rule. They replace `test_no_group_has_one_called_person`, which was expected to fail.
+`test_coverage_hides_values_only_if_it_leaves_too_few_of_a_group`. The cases of `test_withheld_calls.py` replace `test_no_group_has_one_called_person`, which was expected to fail.

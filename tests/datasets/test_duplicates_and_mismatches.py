@@ -58,6 +58,18 @@ def test_shared_name_is_refused_after_a_restore(federation, is_summary):
         restored.add_dataset(*source, dataset_id="exomes")
 
 
+def test_reinstated_name_is_compared_with_a_restored_dataset(federation):
+    exomes, genomes = (write_cohort(federation, name, ["LAB-20391", f"LAB-{name}"]) for name in ("exomes", "genomes"))
+    for name, cell in [("yes.tsv", "yes"), ("no.tsv", "no")]:
+        federation.write_table(name, "sample withdrawn", f"LAB-20391 {cell}", "LAB-exomes no", "LAB-genomes no")
+    federation.add_dataset(exomes, "--samples", "yes.tsv", dataset_id="exomes")
+    federation.add_dataset(genomes, "--samples", "no.tsv", dataset_id="genomes")
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        process = restored.add_dataset(exomes, "--samples", "no.tsv", dataset_id="exomes", check=False)
+        assert process.returncode and '"genomes"' in process.stderr, process.stderr
+
+
 def test_only_one_of_concurrent_registrations_of_a_cohort_is_accepted(federation):
     def is_refused(name):
         return federation.is_refused(f"{name}.vcf.gz", dataset_id=name)

@@ -96,7 +96,7 @@ def test_no_query_tells_the_only_called_case_from_a_control(federation, source):
         else:
             check_withheld(result)
     fields = ("carrier_count", "called_sample_count", "missing_sample_count")
-    assert get_groups(results[-1], *fields) == {"case": (0, 0, 5), "relative": (0, 6, 0), "control": (0, 7, 2)}
+    assert get_groups(results[-1], *fields) == {"case": (0, 0, 5), "relative": (0, 6, 0), "control": (0, 6, 3)}
 
     # These answers isolate nobody, and are exact.
     assert federation.get_result(variant="chr1:100:A:G", people={"status": ["relative"]})["verdict"] == "absent"
@@ -132,6 +132,64 @@ def test_only_covered_case_is_withheld(federation, source, cause):
         check_withheld(federation.get_result(**target, people={"status": ["case"]}))
     result = federation.get_result(variant="chr1:100:A:G", group_by=["status"])
     assert get_groups(result, "carrier_count") == {"case": (5,), "relative": (6,), "control": (9,)}
+
+
+def test_other_calls_option_isolates_no_donor(federation):
+    """Three cases have too few reads for `high_quality`. Each of the first controls carries one variant."""
+    records = []
+    for carrier in range(11, 14):
+        calls = (f"0/{int(index == carrier)}:{8 if 2 <= index < 5 else 30}" for index in range(len(NAMES)))
+        records.append(f"chr1 {100 * carrier} . A G . PASS . GT:DP {' '.join(calls)}")
+    register_files(federation, "files", [write_joint_file(federation, records)])
+    request = {"region": "chr1", "people": {"status": ["control"]}}
+    assert federation.get_result(**request)["carrier_count"] == 3
+    check_withheld(federation.get_result(**request, calls="high_quality"))
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_other_allele_does_not_show_the_variant_line_of_the_only_called_case(federation, source):
+    """Of the cases, only P0 has reads. At 100 and 300 he has G, and at 200 and 400 the first control has.
+
+    The last control has C at 300 and 400, so that those variants have a row.
+    """
+    paths = []
+    for index, name in enumerate(NAMES):
+        alleles = {0: {100: "G", 300: "G"}, 11: {200: "G", 400: "G"}, 19: {300: "C", 400: "C"}}.get(index, {})
+        records, start = [], 1000 if 1 <= index < 5 else 1
+        for position, allele in (alleles | {2000: "G"}).items():
+            records.append(f"chr1 {start} . A <NON_REF> . . END={position - 1} GT 0/0")
+            records.append(f"chr1 {position} . A {allele} . PASS . GT 0/1")
+            start = position + 1
+        paths.append(federation.write_vcf(f"{name}-{next(dataset_numbers)}", name, records))
+    register_files(federation, source, paths)
+    fields = ("called_sample_count", "unlisted_sample_count", "missing_sample_count")
+    variants = [f"chr1:{position}:A:C" for position in (100, 200, 300, 400, 500)]
+    entries = federation.get_result(variants=variants, group_by=["status"])["variants"]
+    withheld_groups = {"case": (0, 0, 5), "relative": (6, 0, 0), "control": (6, 0, 3)}
+    exact_groups = {"case": (1, 0, 4), "relative": (6, 0, 0), "control": (9, 0, 0)}
+    assert [get_groups(entry, *fields) for entry in entries] == [*[withheld_groups] * 4, exact_groups]
+    for kind, status in itertools.product(("exists", "count", "records"), ("case", "control")):
+        results = [federation.get_result(kind=kind, variant=text, people={"status": [status]}) for text in variants[:2]]
+        assert str(results[0]) == str(results[1]).replace("chr1:200:", "chr1:100:")
+        check_withheld(results[0])
+    check_withheld(federation.get_result(variants=variants[:2], combine="any", people={"status": ["case"]}))
+    assert federation.get_result(variant=variants[0], people={"status": ["relative"]})["verdict"] == "absent"
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_only_case_with_records_on_y_has_no_visible_status(federation, source):
+    """P0 and the controls are males, and the dataset's targets cover Y for everybody."""
+    paths = []
+    for index, name in enumerate(NAMES):
+        is_male = index == 0 or index >= 11
+        records = [format_snv(100), format_snv(5_000_100 + index, "1" if is_male else "0/1", "chrX")]
+        records += [format_snv(5_000_100 + index, "1", "chrY")] * is_male
+        paths.append(federation.write_vcf(f"{name}-{next(dataset_numbers)}", name, records))
+    federation.write_table("kit.bed", "chr1 0 1000", "chrX 5000000 5001000", "chrY 5000000 5001000")
+    register_files(federation, source, paths, "--targets", "kit.bed")
+    for contig in ("chrX", "chrY"):
+        result = federation.get_result(kind="records", region=contig, people={"status": ["case"]})
+        assert not any(row["hemizygous_count"] for row in result["records"]) and result["verdict"] != "absent", result
 
 
 def test_only_haploid_case_is_withheld_without_any_sexes(federation):
@@ -240,7 +298,7 @@ def test_random_missing_calls_isolate_nobody_and_change_no_other_count(federatio
 def test_stored_dosages_of_a_long_region_do_not_count_withheld_calls(federation):
     """Every variant has only P0 as its carrier and as a called case."""
     calls = format_calls(dict.fromkeys(range(1, 5), "./.") | {0: "0/1"})
-    records = [format_snv(position, calls) for position in range(100, 2_000_000, 50)]
+    records = [format_snv(position, calls) for position in range(100, 40_000_000, 1000)]
     register_files(federation, "dataset summary", [write_joint_file(federation, records)])
     for kind in ("exists", "count"):
         check_withheld(federation.get_result(kind=kind, region="chr1", people={"status": ["case"]}))

@@ -14,6 +14,8 @@ ARGUMENTS = {
     "new": "--site=s1 --assembly=GRCh38 new.vcf.gz",
     "exomes": "--site=s1 --assembly=GRCh38 --summary=exomes",
     "genomes": "--site=s1 --assembly=GRCh38 genomes.vcf.gz",
+    "withdrawn": "--site=s1 --assembly=GRCh38 withdrawn.vcf.gz --samples=withdrawn.tsv",
+    "later": "--site=s1 --assembly=GRCh38 later.vcf.gz",
     "trios": "--site=s1 --assembly=GRCh38 --summary=trios",
     "summary": "--site=slow --assembly=GRCh38 --summary=summary",
     "reindexed": "--site=slow --assembly=GRCh38 A.vcf.gz",
@@ -47,6 +49,9 @@ def register_datasets(deployment):
     for name in ("old", "new"):
         write_cohort(site, name, [f"P{index}" for index in range(10)])
     write_cohort(site, "genomes", ["LAB-20391", "LAB-20393"])
+    write_cohort(site, "withdrawn", ["LAB-30001", "LAB-30002"])
+    write_table(site / "withdrawn.tsv", "sample withdrawn", "LAB-30001 yes")
+    write_cohort(site, "later", ["LAB-30001", "LAB-30003"])
     for name, paths in [
         ("exomes", [write_cohort(site, "exomes", ["LAB-20391", "LAB-20392"])]),
         ("summary", [write_cohort(site, "A", ["A"])]),
@@ -57,6 +62,7 @@ def register_datasets(deployment):
     subprocess.run(["sh", "-ec", "rm A.vcf.gz.tbi; tabix -C A.vcf.gz"], cwd=site, check=True)
     for name, arguments in ARGUMENTS.items():
         deployment.run_command("dataset", "add", name, "--whole-genome", *arguments.split())
+    deployment.run_command("admin", "backup", deployment.directory / "backup")
 
 
 def main(binary, archive):
@@ -64,7 +70,7 @@ def main(binary, archive):
         with Deployment(binary, Path(name)) as deployment:
             register_datasets(deployment)
         # This format keeps the fractions of a second, which are in each ETag.
-        script = 'tar -cSJf "$0" --format=posix --numeric-owner c? site'
+        script = 'tar -cSJf "$0" --format=posix --numeric-owner c? site backup'
         subprocess.run(["sh", "-ec", script, archive], cwd=name, check=True)
 
 

@@ -1,5 +1,7 @@
 """The datasets of the cluster that `create_duplicate_fixture.py` archived."""
 
+import shutil
+
 from create_duplicate_fixture import ARGUMENTS
 from deployment import call_api, wait_until
 from test_upgrade import open_archive
@@ -18,13 +20,29 @@ def add_dataset(deployment, name, *options, expected_status=0):
     return deployment.run_command(*arguments, expected_status=expected_status).stderr
 
 
+def wait_for_warning(name, other, count):
+    warning = f"dataset {other} has the names of {count} of"
+    wait_until(lambda: warning in str(get_dataset(name).get("warnings")))
+
+
+def test_restored_backup_names_the_people_in_two_datasets(tmp_path):
+    with open_archive(tmp_path, ARCHIVE_NAME) as deployment:
+        for index in range(3):
+            shutil.rmtree(tmp_path / f"c{index}")
+        deployment.start_all_nodes()
+        deployment.run_command("admin", "restore", tmp_path / "backup")
+        deployment.run_command("admin", "confirm-recovery")
+        for pair in PAIRS:
+            wait_for_warning(*pair)
+
+
 def test_people_in_two_datasets_are_named_and_refused_at_the_next_registration(tmp_path):
     with open_archive(tmp_path, ARCHIVE_NAME) as deployment:
         deployment.start_all_nodes()
         for *names, count in PAIRS:
             for name, other in (names, reversed(names)):
-                warning = f"dataset {other} has the names of {count} of"
-                wait_until(lambda: warning in str(get_dataset(name).get("warnings")))  # noqa: B023
+                wait_for_warning(name, other, count)
+        wait_for_warning("later", "withdrawn", 1)
         for name, other, _ in PAIRS:
             assert f'dataset "{other}"' in add_dataset(deployment, name, expected_status=1)
         assert "has the names" not in add_dataset(deployment, "trios")

@@ -48,7 +48,7 @@ impl Cohorts {
         let is_isolated = |index: usize| (1..min_count).contains(&count_genotyped(index));
         let cohort_count = self.people_by_cohort.len();
         let donor_index = (0..cohort_count).find(|&index| count_genotyped(index) == min_count);
-        let donors = Vec::from_iter(donor_index.into_iter().flat_map(iter_genotyped).take(2 * min_count - 1));
+        let donors = Vec::from_iter(donor_index.into_iter().flat_map(iter_genotyped).take(2 * min_count));
         // Most variants have fewer carriers than a detailed sheet has cohorts.
         if carriers.count_samples() < cohort_count as u64 {
             let mut may_withhold_carrier = donors.iter().any(|&person| carriers.contains(person));
@@ -62,9 +62,8 @@ impl Cohorts {
         }
         let mut people = Vec::from_iter((0..cohort_count).filter(|&index| is_isolated(index)).flat_map(iter_genotyped));
         if (1..min_count).contains(&people.len()) {
-            let missing_count = min_count - people.len();
-            let leaves_enough = donors.len() >= min_count + missing_count;
-            people.extend(&donors[..if leaves_enough { missing_count } else { donors.len() }]);
+            // The donors must be enough by themselves, because a query with other `calls` can count them.
+            people.extend(&donors[..if donors.len() == 2 * min_count { min_count } else { donors.len() }]);
         }
         if people.iter().any(|&person| carriers.contains(person)) { people } else { Vec::new() }
     }
@@ -88,14 +87,14 @@ mod tests {
 
     #[test]
     fn donors_complete_the_withheld_people_and_leave_no_isolated_cohort() {
-        assert_eq!(select_people(&[0, 11, 12, 13, 14, 15], &[0]), [0, 11, 12]);
-        assert_eq!(select_people(&[0, 11, 12, 13, 14], &[0]), [0, 11, 12, 13, 14]);
+        assert_eq!(select_people(&[0, 11, 12, 13, 14, 15, 16], &[0]), [0, 11, 12, 13]);
+        assert_eq!(select_people(&[0, 11, 12, 13, 14, 15], &[0]), [0, 11, 12, 13, 14, 15]);
         assert_eq!(select_people(&[0, 5, 6, 11, 12, 13], &[0]), [0, 5, 6]);
     }
 
     #[test]
     fn carrier_among_the_donors_is_withheld_like_the_isolated_person() {
-        assert_eq!(select_people(&[0, 11, 12, 13, 14, 15], &[12]), [0, 11, 12]);
-        assert!(select_people(&[0, 11, 12, 13, 14, 15], &[13]).is_empty());
+        assert_eq!(select_people(&[0, 11, 12, 13, 14, 15, 16], &[12]), [0, 11, 12, 13]);
+        assert!(select_people(&[0, 11, 12, 13, 14, 15, 16], &[14]).is_empty());
     }
 }

@@ -46,8 +46,10 @@ pub struct SourceHashes {
     pub allows_shared_names: bool,
     /// The added people and owners of files for whom the sheet has neither `yes` nor `no`.
     pub people_without_consent: Vec<NameHash>,
-    /// The result of [`super::site_names::read_restored_names`].
+    /// The result of [`super::site_names::RestoredDatasets::read_names`].
     pub restored_names: BTreeMap<Name, std::collections::HashSet<NameHash>>,
+    /// The people are registered already, so a withdrawn name gives only a warning.
+    is_registered: bool,
     /// Those of `people` whom the replaced dataset lacks.
     added_people: Vec<NameHash>,
     /// Those of `paths` that the replaced dataset lacks, and their suffixes if the dataset has no summary.
@@ -57,7 +59,8 @@ pub struct SourceHashes {
 impl SourceHashes {
     /// The `people` are counted in another dataset, and refused nowhere.
     pub fn from_registered_people(people: Vec<NameHash>) -> Self {
-        Self { added_people: people, allows_shared_names: true, ..Self::default() }
+        let (added_people, people_without_consent) = (people.clone(), people);
+        Self { added_people, people_without_consent, is_registered: true, allows_shared_names: true, ..Self::default() }
     }
 
     pub fn adds_people(&self) -> bool {
@@ -140,13 +143,15 @@ struct FilePseudonyms {
 }
 
 impl FilePseudonyms {
-    /// Fails if one of `people` has withdrawn from `dataset`. Returns the generic names that have, which show no person.
-    fn check_withdrawals(&self, dataset: &Dataset, people: &[NameHash]) -> ApiResult<u32> {
-        let people = people.iter().take_while(|_| !self.withdrawn_people.is_empty());
+    /// Fails if an added person without consent has withdrawn from `dataset`. Returns the number of those who give only
+    /// a warning, as a generic name does.
+    fn check_withdrawals(&self, dataset: &Dataset, sources: &SourceHashes) -> ApiResult<u32> {
+        let people = sources.people_without_consent.iter().take_while(|_| !self.withdrawn_people.is_empty());
         let people = people.filter(|person| self.withdrawn_people.contains(&self.record.create_pseudonym(*person)));
-        let (generic_names, names): (Vec<&NameHash>, Vec<_>) = people.partition(|person| is_generic_name(person));
+        let (allowed_names, names): (Vec<&NameHash>, Vec<_>) =
+            people.partition(|person| sources.is_registered || is_generic_name(person));
         match names.len() {
-            0 => Ok(generic_names.len() as u32),
+            0 => Ok(allowed_names.len() as u32),
             count => Err(reject_dataset(describe_withdrawn_names(&format!("dataset {}", dataset.id), count, None))),
         }
     }
@@ -217,7 +222,7 @@ impl SourceComparer {
         let step = (people.len() * others.clone().count()).div_ceil(MAX_COMPARED_NAME_COUNT).max(1);
         for other in others.take_while(|_| !people.is_empty() || !sources.people_without_consent.is_empty()) {
             let Some(pseudonyms) = self.get_file_pseudonyms(other, &catalog.dataset_files[&other.id]) else { continue };
-            let withdrawn_count = pseudonyms.check_withdrawals(other, &sources.people_without_consent)?;
+            let withdrawn_count = pseudonyms.check_withdrawals(other, sources)?;
             let is_shared = |person: &&NameHash| match sources.restored_names.get(&other.id) {
                 Some(names) if pseudonyms.people.is_empty() => names.contains(*person),
                 _ => pseudonyms.people.contains(&pseudonyms.record.create_pseudonym(*person)),

@@ -82,21 +82,39 @@ impl<'a> NameReader<'a> {
     }
 }
 
-/// Returns the names in each other dataset of the site of `dataset` whose people are unknown since a restore.
-pub async fn read_restored_names(
-    catalog: &Catalog,
-    readers: &SiteReaders<'_>,
-    dataset: &Dataset,
-) -> ApiResult<BTreeMap<Name, HashSet<NameHash>>> {
-    let mut names = BTreeMap::new();
-    for other in Vec::from_iter(iter_site_datasets(catalog, dataset)) {
-        let directory = catalog.dataset_files[&other.id].person_directory.as_ref();
-        if directory.is_none_or(|directory| directory.is_incomplete)
-            && let Some(reader) = NameReader::new(catalog, other).await?
-            && reader.record.lacks_people(other)
-        {
-            names.insert(other.id.clone(), reader.read_names(readers).await?.into_iter().collect());
+/// The other datasets of a site whose people are unknown since a restore.
+pub struct RestoredDatasets<'a>(Vec<(Name, NameReader<'a>)>);
+
+impl<'a> RestoredDatasets<'a> {
+    pub async fn new(catalog: &'a Catalog, dataset: &Dataset) -> ApiResult<Self> {
+        let mut datasets = Vec::new();
+        for other in Vec::from_iter(iter_site_datasets(catalog, dataset)) {
+            let directory = catalog.dataset_files[&other.id].person_directory.as_ref();
+            if directory.is_none_or(|directory| directory.is_incomplete)
+                && let Some(reader) = NameReader::new(catalog, other).await?
+                && reader.record.lacks_people(other)
+            {
+                datasets.push((other.id.clone(), reader));
+            }
         }
+        Ok(Self(datasets))
     }
-    Ok(names)
+
+    pub fn estimate_read_size(&self) -> u64 {
+        self.0.iter().map(|(_, reader)| reader.estimate_read_size()).sum()
+    }
+
+    /// Returns the names in each dataset.
+    pub async fn read_names(&self, readers: &SiteReaders<'_>) -> ApiResult<BTreeMap<Name, HashSet<NameHash>>> {
+        let mut names = BTreeMap::new();
+        for (id, reader) in &self.0 {
+            let note = format!(
+                "\nThis was a read of the restored dataset {id}, whose names are compared with the added ones. Make \
+                 its files readable, or remove it."
+            );
+            let own_names = reader.read_names(readers).await.map_err(|error| error.append_note(&note))?;
+            names.insert(id.clone(), own_names.into_iter().collect());
+        }
+        Ok(names)
+    }
 }

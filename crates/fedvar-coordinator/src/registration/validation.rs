@@ -18,7 +18,7 @@ use super::exclusivity::{SourceHashes, iter_comparable_datasets};
 use super::file_contigs::FileContigLimit;
 use super::readers::SiteReaders;
 use super::sheet::SampleSheet;
-use super::site_names::read_restored_names;
+use super::site_names::RestoredDatasets;
 use super::{files, sources, summary};
 use crate::error::{ApiError, ApiResult};
 use crate::state::Coordinator;
@@ -86,8 +86,10 @@ impl Validator<'_> {
         let (dataset, files, mut sources) = spawn_blocking(move || draft.finish(limits_removals)).await??;
         sources.adds_no_file &= !has_unknown_source;
         sources.allows_shared_names = allows_shared_names;
-        if sources.adds_people() {
-            sources.restored_names = read_restored_names(&self.catalog, &self.readers, &dataset).await?;
+        let active = self.catalog.datasets.get(&dataset.id);
+        if sources.adds_people() || active.is_some_and(|active| dataset.withdrawn_count < active.withdrawn_count) {
+            sources.restored_names =
+                RestoredDatasets::new(&self.catalog, &dataset).await?.read_names(&self.readers).await?;
         }
         Ok((dataset, files, sources))
     }

@@ -9,6 +9,7 @@ use fedvar_genome::variant::Variant;
 use smallvec::SmallVec;
 
 use super::cursors::{RowWindow, TrackWindow};
+use super::withholding::BaselineCursor;
 use super::{Evaluator, RowCounter, select_blocks};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
 use crate::block::{Block, Row};
@@ -27,6 +28,7 @@ use crate::{EvaluateError, LineFact, Reason};
 struct LookupState<'a> {
     rows: RowWindow<'a>,
     tracks: TrackWindow,
+    baseline_cursor: BaselineCursor<'a>,
     /// In a combination, those that earlier symbolic lookups have matched.
     counted_variants: BTreeSet<Variant>,
 }
@@ -72,7 +74,7 @@ impl Evaluator<'_> {
         &self,
         (lookup, later_lookups): (&Lookup, &[Lookup]),
         blocks: &'b [Block],
-        LookupState { rows, tracks, counted_variants }: &mut LookupState<'b>,
+        LookupState { rows, tracks, baseline_cursor, counted_variants }: &mut LookupState<'b>,
     ) -> Result<LookupResult, EvaluateError> {
         if let Some(region) = lookup.composite_region {
             return self.search_region_composites(region, blocks);
@@ -159,6 +161,11 @@ impl Evaluator<'_> {
                 for (baseline, group) in baselines.iter_mut().zip(self.list_groups()) {
                     *baseline += self.count_repeat_row(repeat_row, group)?;
                 }
+            }
+            if matching_rows.is_empty()
+                && self.withhold_baselines((&key, &mut baselines), (blocks, &repeat_rows), baseline_cursor)?
+            {
+                result.reasons |= Reason::WithheldCalls;
             }
             self.count_matching_rows(lookup, (&key, &baselines), blocks, &matching_rows, &mut result, &mut details)?;
         }

@@ -8,17 +8,17 @@ use std::borrow::Cow;
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::variant_type::TypeSet;
 
-use super::Evaluator;
+use super::{Evaluator, RowCounter};
 use crate::baseline::find_counted_bases;
 use crate::block::{Block, CallabilityCursor, CallabilitySets, ClassMembers, Detail, Row, WithheldRow};
-use crate::call::Call;
-use crate::callability::Callability;
+use crate::call::{Call, CallClass};
+use crate::callability::{BaseCall, Callability};
 use crate::cohorts::Cohorts;
 use crate::counts::VariantCounts;
 use crate::coverage::VariantCoverage;
 use crate::key::RowKey;
 use crate::long_repeats::{RepeatIndels, RepeatRow};
-use crate::sample_set::{Members, SampleSet, SetDecoder};
+use crate::sample_set::{Members, PersonNumber, SampleSet, SetDecoder};
 use crate::{EvaluateError, MAX_COUNTED_BASE_COUNT};
 
 /// Blocks in which no call is isolated.
@@ -34,6 +34,7 @@ struct Disclosure {
     /// False for a call off target, because the others of the cohort could have had one too.
     is_genotyped: bool,
     is_haploid: bool,
+    /// Also of another variant at these bases, which makes a person with reference blocks unlisted.
     may_be_carrier: bool,
 }
 
@@ -44,7 +45,9 @@ impl Disclosure {
             (VariantCounts::default(), VariantCoverage { has_only_carriers: false, ..coverage });
         counts.add_people(1, (call, callability), coverage, false);
         let genotype = call.get_genotype(false);
+        let has_other_line = callability.select_call(coverage.block_kinds) == BaseCall::VariantLine;
         let may_be_carrier = call.get_quality(false).is_some()
+            || has_other_line && counts.unlisted_sample_count > 0
             || call.has_line_without_genotype(false)
             || is_possible_row && genotype.is_some();
         let profiles = call.get_called_profiles(false);
@@ -78,53 +81,66 @@ impl DisclosedPeople {
 }
 
 /// Examines the ascending rows of one block.
-struct RowExaminer<'a> {
+struct RowExaminer<'a, 'b> {
     evaluator: &'a Evaluator<'a>,
     cohorts: &'a Cohorts,
-    block: &'a Block,
+    block: &'b Block,
     /// The last base whose callability can count.
     end: u64,
     /// A row of a joint file has everybody, and needs none.
-    cursor: Option<CallabilityCursor<'a>>,
+    cursor: Option<CallabilityCursor<'b>>,
     decoder: SetDecoder,
     /// The last repeat rows with the callability over all bases. They precede the rows of their indels.
-    repeat_rows: Vec<(RepeatIndels, Row<'a>)>,
+    repeat_rows: Vec<(RepeatIndels, Row<'b>)>,
 }
 
-impl RowExaminer<'_> {
-    /// Returns [`WithheldRow::people`].
-    fn select_withheld_people(&mut self, row: &Row<'_>) -> Result<Vec<(u32, Callability)>, EvaluateError> {
-        let (Evaluator { strata, coverage, contig, .. }, is_possible) = (*self.evaluator, row.key.is_possible());
-        if is_possible && row.key.get_possible_interval(false).is_none() {
+/// The cursor of a task's last lookup without a row, with the start of its block and its position.
+#[derive(Default)]
+pub(super) struct BaselineCursor<'b>(Option<(CallabilityCursor<'b>, u64, u64)>);
+
+impl RowExaminer<'_, '_> {
+    /// Returns [`WithheldRow::people`] for the variant `key`, which has `row` or none.
+    fn select_withheld_people(
+        &mut self,
+        key: &RowKey<'_>,
+        row: Option<&Row<'_>>,
+    ) -> Result<Vec<(u32, Callability)>, EvaluateError> {
+        let (Evaluator { strata, coverage, contig, .. }, is_possible) = (*self.evaluator, key.is_possible());
+        if is_possible && key.get_possible_interval(false).is_none() {
             return Ok(Vec::new());
         }
-        let mut may_have_carrier = is_possible;
-        row.visit_classes(|class, _| {
-            may_have_carrier |= class.call.get_quality(false).is_some() || class.call.has_line_without_genotype(false);
-            Ok(())
-        })?;
+        let mut may_have_carrier = is_possible || coverage.has_blocks();
+        if let Some(row) = row {
+            row.visit_classes(|class, _| {
+                may_have_carrier |=
+                    class.call.get_quality(false).is_some() || class.call.has_line_without_genotype(false);
+                Ok(())
+            })?;
+        }
         if !may_have_carrier {
             return Ok(Vec::new());
         }
-        let types = row.key.parse_possible().map_or_else(|| row.key.classify(), |key| key.possible.types);
-        let cover_variant = |stratum| coverage.cover_variant(stratum, row.key.get_certain_interval(), types);
+        let types = key.parse_possible().map_or_else(|| key.classify(), |key| key.possible.types);
+        let cover_variant = |stratum| coverage.cover_variant(stratum, key.get_certain_interval(), types);
         let (mut people, mut other_people) = (DisclosedPeople::default(), strata.select_people(|_| true));
-        row.visit_members(Detail::Calls, strata.number_count(), &mut self.decoder, |class, _, members| {
-            let remainder;
-            let members = match members {
-                ClassMembers::Known(members) => members,
-                ClassMembers::Remainder => {
-                    remainder = strata.select_people(|stratum| stratum == class.stratum).intersect(&other_people);
-                    remainder.as_members()
-                }
-                ClassMembers::Unknown(_) => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
-            };
-            let coverage = cover_variant(class.stratum);
-            people.add_people(members, Disclosure::new(&class.call, class.callability, coverage, is_possible));
-            other_people.remove_members(members);
-            Ok(())
-        })?;
-        let callabilities = (!other_people.is_empty()).then(|| self.partition_people(&row.key, types)).transpose()?;
+        if let Some(row) = row {
+            row.visit_members(Detail::Calls, strata.number_count(), &mut self.decoder, |class, _, members| {
+                let remainder;
+                let members = match members {
+                    ClassMembers::Known(members) => members,
+                    ClassMembers::Remainder => {
+                        remainder = strata.select_people(|stratum| stratum == class.stratum).intersect(&other_people);
+                        remainder.as_members()
+                    }
+                    ClassMembers::Unknown(_) => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
+                };
+                let coverage = cover_variant(class.stratum);
+                people.add_people(members, Disclosure::new(&class.call, class.callability, coverage, is_possible));
+                other_people.remove_members(members);
+                Ok(())
+            })?;
+        }
+        let callabilities = (!other_people.is_empty()).then(|| self.partition_people(key, types)).transpose()?;
         if let Some(callabilities) = &callabilities {
             let coverages = Vec::from_iter((0..strata.person_counts().len() as u32).map(cover_variant));
             for (callability, set) in callabilities.iter_sets() {
@@ -135,6 +151,7 @@ impl RowExaminer<'_> {
                 };
                 people.genotyped_people.insert_all(&select_people(|disclosure| disclosure.is_genotyped));
                 people.haploid_people.insert_all(&select_people(|disclosure| disclosure.is_haploid));
+                people.carriers.insert_all(&select_people(|disclosure| disclosure.may_be_carrier));
             }
         }
         let DisclosedPeople { mut genotyped_people, mut haploid_people, carriers } = people;
@@ -214,7 +231,7 @@ impl Evaluator<'_> {
                     examiner.repeat_rows.retain(|(indels, _)| indels.span.start == repeat.indels.span.start);
                     examiner.repeat_rows.push((repeat.indels, row));
                 } else if overlaps_any(intervals, row.key.get_certain_interval()) && is_selected(&row.key) {
-                    let people = examiner.select_withheld_people(&row)?;
+                    let people = examiner.select_withheld_people(&row.key, Some(&row))?;
                     visible.has_withheld_call |= people.iter().any(|entry| self.counts_person(entry.0));
                     withheld_rows.extend((!people.is_empty()).then_some(WithheldRow { row_index, people }));
                 }
@@ -224,6 +241,44 @@ impl Evaluator<'_> {
             }
         }
         Ok(visible)
+    }
+
+    /// Withholds calls in the `baselines` of the variant `key`, which has no row. Returns whether a group has one.
+    pub(super) fn withhold_baselines<'b>(
+        &self,
+        (key, baselines): (&RowKey<'_>, &mut [VariantCounts]),
+        (blocks, repeat_rows): (&'b [Block], &[(RepeatRow, Row<'b>)]),
+        BaselineCursor(last_cursor): &mut BaselineCursor<'b>,
+    ) -> Result<bool, EvaluateError> {
+        let Some(cohorts) = self.find_cohorts().filter(|_| self.coverage.has_blocks()) else { return Ok(false) };
+        let position = key.span.start;
+        let Some(block) = blocks.iter().find(|block| block.interval.contains(Interval::new(position, position))) else {
+            return Ok(false);
+        };
+        let cursor = last_cursor.take().filter(|entry| entry.1 == block.interval.start && entry.2 <= position);
+        let repeat_rows = repeat_rows.iter().filter(|(repeat, _)| repeat.has_all_bases);
+        let mut examiner = RowExaminer {
+            evaluator: self,
+            cohorts,
+            block,
+            end: block.interval.end.saturating_add(MAX_COUNTED_BASE_COUNT),
+            cursor: cursor.map(|entry| entry.0),
+            decoder: SetDecoder::default(),
+            repeat_rows: repeat_rows.map(|(repeat, row)| (repeat.indels, *row)).collect(),
+        };
+        let people = examiner.select_withheld_people(key, None)?;
+        *last_cursor = examiner.cursor.map(|cursor| (cursor, block.interval.start, position));
+        for (baseline, group) in baselines.iter_mut().zip(self.list_groups()) {
+            let mut counter = RowCounter::new(self, key.get_certain_interval(), key.classify());
+            for &(person, callability) in
+                people.iter().filter(|entry| group.is_none_or(|group| group.contains(entry.0)))
+            {
+                let stratum = self.strata.find_stratum(PersonNumber(person)).ok_or(block.describe_malformed())?;
+                counter.add_class(CallClass { stratum, call: Call::withhold(), callability }, 1);
+            }
+            *baseline += counter.counts;
+        }
+        Ok(people.iter().any(|entry| self.counts_person(entry.0)))
     }
 
     fn counts_person(&self, person: u32) -> bool {

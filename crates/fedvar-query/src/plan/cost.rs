@@ -81,8 +81,15 @@ impl DatasetCost {
         self.byte_count += (shard_count * contig.point_read_size).min(contig.compressed_size);
     }
 
-    /// Adds the regions of one contig, which are in ascending order.
-    pub fn add_regions(&mut self, dataset: &Dataset, contig: &DatasetContig, loci: &[&Locus], kind: QueryKind) {
+    /// Adds the regions of one contig, which are in ascending order. Without `allows_totals`, a count reads all rows.
+    pub fn add_regions(
+        &mut self,
+        dataset: &Dataset,
+        contig: &DatasetContig,
+        loci: &[&Locus],
+        kind: QueryKind,
+        allows_totals: bool,
+    ) {
         let (mut byte_count, mut last_shard) = (0, None);
         for locus in loci {
             let shard = Some((locus.interval.start.max(1) - 1) >> contig.shard_shift);
@@ -101,7 +108,7 @@ impl DatasetCost {
                 self.file_count += file_count.ceil() as u64;
             }
             byte_count += match kind {
-                QueryKind::Exists | QueryKind::Count if contig.is_summarized => {
+                QueryKind::Exists | QueryKind::Count if contig.is_summarized && allows_totals => {
                     region_size.min(SUMMARIZED_COUNT_READ_COUNT * contig.point_read_size)
                 }
                 _ => region_size,

@@ -160,7 +160,14 @@ impl<'a> DatasetPlanner<'a> {
             planned.cost.add_lookups(layout, loci);
             splitter.push_lookups(first_index, loci, lookups_per_task);
         } else {
-            planned.cost.add_regions(dataset.1, layout, loci, kind);
+            // A summary's totals include the calls that `min_cohort_size` withholds.
+            let may_withhold_calls =
+                !plan.people.is_everybody() && dataset.1.get_min_cohort_size(&plan.people.user_groups) > 1;
+            let allows_totals = !may_withhold_calls || kind != QueryKind::Count;
+            planned.cost.add_regions(dataset.1, layout, loci, kind, allows_totals);
+            if !allows_totals {
+                splitter.limit_tasks_to_runs();
+            }
             if !layout.is_summarized
                 && let Ok(index) = self.scope.sites.binary_search_by_key(&&dataset.1.site, |(site, _)| &site.id)
                 && let Some(rate) = self.scope.sites[index].0.max_bytes_per_second

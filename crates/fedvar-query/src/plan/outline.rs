@@ -181,7 +181,7 @@ impl Plan {
                     // A count costs as much as an existence test, and reading each dataset's entry misses the cache.
                     let lists_rows = self.echo.kind == QueryKind::Records && self.adds_counts(dataset);
                     let kind = if lists_rows { QueryKind::Records } else { QueryKind::Exists };
-                    cost.add_regions(dataset, layout, &regions, kind);
+                    cost.add_regions(dataset, layout, &regions, kind, true);
                     total.add_dataset(&cost);
                 }
             }

@@ -111,6 +111,10 @@ impl<'a> TaskSplitter<'a> {
         self.task_shift = self.task_shift.min(self.contig.compute_shift(task_count.min(MAX_PACED_TASK_COUNT)));
     }
 
+    pub fn limit_tasks_to_runs(&mut self) {
+        self.task_shift = self.task_shift.min(self.run_shift);
+    }
+
     fn find_run_index(&self, position: u64) -> u64 {
         match self.has_dataset_summary {
             true => find_range_index(position),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fedvar_genome::interval::Interval;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Reaction};
@@ -41,5 +42,22 @@ async fn default_timeout_grows_by_exactly_the_time_to_generalize_the_sheets() {
             let state = get_final_state(sample_counts, fields, Duration::from_secs(duration_s)).await;
             assert_eq!(state, expected_state, "{sample_counts:?} {fields} after {duration_s} s");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_count_gets_the_timeout_of_a_scan_only_if_calls_can_be_withheld() {
+    for (min_cohort_size, expected_state) in [(5, "complete"), (1, "partial")] {
+        let mut model = ModelDataset::new("d", "s1", vec![Record::parse("chr1:100:A:G", "11")]);
+        model.dataset.queryable_columns = vec!["status".into()];
+        model.dataset.min_cohort_size = Some(min_cohort_size);
+        for contig in model.dataset.contigs.values_mut() {
+            (contig.is_summarized, contig.compressed_size, contig.point_read_size) = (true, 1 << 30, 1 << 16);
+            (contig.extent, contig.shard_shift) = (Interval::new(1, 10_000_000), 20);
+        }
+        let cluster = Cluster::start(vec![model]).await;
+        cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_secs(20)));
+        let request = json!({"kind": "count", "region": "chr1:1-10000000", "people": {"status": ["case"]}});
+        assert_eq!(cluster.run_query(request).await["state"], expected_state);
     }
 }

@@ -33,7 +33,12 @@ pub(crate) fn list_covered_sets(
             None => ContigPeople::from_files(dataset, files, contig, &Vec::new()).strata,
         };
         let strata = strata.refinement.as_ref().map_or(&strata, |refinement| &refinement.strata);
-        for flags in list_covered_strata(dataset, contig, strata) {
+        let mut flag_lists = list_covered_strata(dataset, contig, strata, dataset.targets.is_some());
+        // Targets cover Y for everybody, but only the males' files have records there, and haploid calls on X.
+        if contig.as_str() == "Y" && dataset.targets.is_some() {
+            flag_lists.extend(list_covered_strata(dataset, contig, strata, false));
+        }
+        for flags in flag_lists {
             let people = strata.select_people(|stratum| flags[stratum as usize]);
             sets.entry(people.as_words().to_vec()).or_insert(people);
         }
@@ -42,10 +47,15 @@ pub(crate) fn list_covered_sets(
 }
 
 /// Returns for each distinct locus of `contig` whether each stratum covers it.
-fn list_covered_strata(dataset: &Dataset, contig: &ContigKey, strata: &Strata) -> BTreeSet<Vec<bool>> {
+fn list_covered_strata(
+    dataset: &Dataset,
+    contig: &ContigKey,
+    strata: &Strata,
+    has_targets: bool,
+) -> BTreeSet<Vec<bool>> {
     const ALL_BASES: &[Interval] = &[Interval::WHOLE_CONTIG];
     let declarations = Declarations {
-        targets: dataset.targets.as_ref().map(|_| ALL_BASES),
+        targets: has_targets.then_some(ALL_BASES),
         variant_types: dataset.variant_types.as_deref().map(TypeSet::from_declared_types),
         call_sets: &dataset.call_sets,
         gaps: &dataset.contigs[contig].gaps,

@@ -9,7 +9,7 @@ use tokio::task::spawn_blocking;
 use super::get_daily_bytes;
 use crate::error::ApiResult;
 use crate::registration::exclusivity::{SourceHashes, iter_site_datasets};
-use crate::registration::site_names::NameReader;
+use crate::registration::site_names::{NameReader, RestoredDatasets};
 use crate::registration::validation::Validator;
 use crate::state::SharedState;
 
@@ -28,11 +28,11 @@ pub async fn compare_names(
     dataset: &Dataset,
 ) -> ApiResult<Option<Dataset>> {
     let reader = NameReader::new(&validator.catalog, dataset).await?;
-    let Some(reader) = reader.filter(|reader| reader.estimate_read_size() <= get_daily_bytes(validator).remaining)
-    else {
-        return Ok(None);
-    };
-    let sources = SourceHashes::from_registered_people(reader.read_names(&validator.readers).await?);
+    let restored_datasets = RestoredDatasets::new(&validator.catalog, dataset).await?;
+    let max_size = get_daily_bytes(validator).remaining.saturating_sub(restored_datasets.estimate_read_size());
+    let Some(reader) = reader.filter(|reader| reader.estimate_read_size() <= max_size) else { return Ok(None) };
+    let mut sources = SourceHashes::from_registered_people(reader.read_names(&validator.readers).await?);
+    sources.restored_names = restored_datasets.read_names(&validator.readers).await?;
     let (state, catalog, mut dataset) = (state.clone(), validator.catalog.clone(), dataset.clone());
     let count_people = move || {
         dataset.name_comparison = NameComparison::Reported;
