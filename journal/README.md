@@ -76,6 +76,8 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [masked-pages](masked-pages.md): Withdrawn people are subtracted
 - [memory-by-range](memory-by-range.md): Memory by genome range
 - [models-of-0.5](models-of-0.5.md): What the models and fixtures had to learn
+- [must-show-of-files](must-show-of-files.md): What a file covers: the checks of issue 63
+- [must-show-of-privacy](must-show-of-privacy.md): Withdrawals, denials and central data: the checks of issue 65
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload

@@ -184,6 +184,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [files-122-second-writer-of-a-bucket](files-122-second-writer-of-a-bucket.md): A slow upload replaced another writer's version
 - [files-123-aggregate-with-genotypes](files-123-aggregate-with-genotypes.md): A cohort with the `person` `aggregate` counted as one person
 - [files-124-carriers-and-denied-files](files-124-carriers-and-denied-files.md): `fedvar carriers` took an accession of GRCh37 for GRCh38, and a 403 named no file
+- [files-125-rounded-shard-shrank-a-gap](files-125-rounded-shard-shrank-a-gap.md): A gap began up to 512 bases too late beside a short shard
 - [flaky-gap-of-an-open-epoch](flaky-gap-of-an-open-epoch.md): The test of a query without a copy depended on two races
 - [flaky-late-plan-loses-a-complete-site](flaky-late-plan-loses-a-complete-site.md): A new plan just before the deadline lost a healthy site
 - [flaky-outage-before-the-breaker-opens](flaky-outage-before-the-breaker-opens.md): A query with `timeout_s` gave a site up after 3.2 s of errors
