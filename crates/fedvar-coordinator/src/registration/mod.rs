@@ -371,8 +371,9 @@ impl ValidatedDataset {
             }
             let is_current = get_restrictions(catalog, &dataset.id) == *inherited_restrictions
                 && collect_withdrawals(catalog.dataset_files.get(&dataset.id)).is_subset(inherited_withdrawals)
-                && !self.may_undo_withdrawal(catalog);
-            if !(is_current && self.get_departure(catalog) == departure) && !self.equals_active(catalog) {
+                && !self.may_undo_withdrawal(catalog)
+                && self.get_departure(catalog) == departure;
+            if !is_current && !self.equals_active(catalog) {
                 let message = "the dataset's settings or sample sheet changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
             }
