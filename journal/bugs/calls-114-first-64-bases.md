@@ -11,7 +11,7 @@ names every interval that can be asked. Where somebody's callability falls after
 callability, and counts its own indels there over all bases. Their difference corrects the baseline.
 
 They are ordinary rows with an ALT that no count includes. Groups, masks, the division by sex, resident counts and the merge of files' summaries therefore needed no code.
-A summary of 0.4 has neither the rows nor the longer classes, so it stays consistent, and gets both with its next version. An update without a reference takes the repeats from the previous rows.
+A summary of 0.4 has neither the rows nor the longer classes, so it stays consistent, and gets both with its next version, if that has `--reference`. An update without a reference takes the repeats from the previous rows.
 
 | Other design | Why not |
 | --- | --- |

@@ -213,6 +213,7 @@ impl VariantBuilder {
         for related in details.map_or(&[][..], |details| &details.related_variants) {
             self.add_related_variant(related.clone(), planned);
         }
+        self.is_excluded |= details.is_some_and(|details| details.is_excluded);
         if !planned.adds_counts {
             return;
         }
@@ -221,7 +222,6 @@ impl VariantBuilder {
         if let Some(details) = details {
             self.baseline += details.baseline;
             self.unknown_value_carrier_count += u64::from(details.unknown_value_carrier_count);
-            self.is_excluded |= details.is_excluded;
             for (variant, counts) in &details.rows {
                 self.rows.entry(variant.clone()).or_default().add_counts(*counts, planned.site_index as u32);
             }

@@ -30,7 +30,7 @@ use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
 /// They run by default too, and each has a rare case.
-const REGRESSION_SEEDS: [u64; 10] = [
+const REGRESSION_SEEDS: [u64; 11] = [
     211,   // A region's composite is in a run of over six variants.
     224,   // A dataset of only structural types has an uncalled segment over a called block.
     242,   // A partial `all` has an entry without a witness.
@@ -41,6 +41,7 @@ const REGRESSION_SEEDS: [u64; 10] = [
     21027, // Only people whose call set does not cover a duplication are called at its position.
     21032, // With `all`, a dataset has an absent entry, and a hidden record of the other one.
     21062, // With `all`, every entry exists in a dataset with uncounted evidence, and a carrier may be hidden.
+    23026, // The filter leaves out a symbolic allele that only a dataset without counts has.
 ];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 /// The five shapes of regions can have consequences, and their two counts `min_dosage`, with and without those.
