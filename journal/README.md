@@ -15,6 +15,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [call-sets](call-sets.md): Coverage belongs to a call set
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
 - [check-of-clients](check-of-clients.md): The check of the clients
+- [check-of-recovery](check-of-recovery.md): A check of damage, upgrades, erasures and full disks before 0.5
 - [check-of-targets](check-of-targets.md): Is a gene or a protein query absent only if nothing carried could be it?
 - [circuit-breaker](circuit-breaker.md): One circuit breaker for objects and sites
 - [cluster-time](cluster-time.md): One node's clock and settings
@@ -134,6 +135,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [synthetic-transcripts](synthetic-transcripts.md): The synthetic genes' misses for `lof` are rightly inconclusive
 - [targets-and-lists](targets-and-lists.md): Targets, lists and exports
 - [test-suites-in-turn](test-suites-in-turn.md): The test suites run in turn
+- [third-reading-of-0.5](third-reading-of-0.5.md): The tests of the cluster that 0.4 had weakened
 - [tuning-switches](tuning-switches.md): Which `--tuning` switches stay
 - [unknown-effects](unknown-effects.md): An unknown effect is a possible match
 - [verify-1-promtool-package](verify-1-promtool-package.md): `scripts/test` failed on a fresh Debian 12

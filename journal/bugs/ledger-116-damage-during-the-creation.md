@@ -12,7 +12,7 @@
 
 ## A refusal without a remedy
 
-Two other seeds, `commits` 3204634 and `removals` 3201163, lost the state and the checkpoint of one voter and the disk of a second, while the third lagged behind the first one's purged entries.
+Three other seeds, 3204634 of `commits` and 3201163 of `removals` and `queries`, lost the state and the checkpoint of one voter and the disk of a second, while the third lagged behind the first one's purged entries.
 No disk had those entries, so 503 was right, but the damaged voter named no remedy. It does now, which `lost_state_and_checkpoint_that_no_log_reaches_name_the_remedy` tests.
 
 That fault was new in the simulation, which requires a recovery. It is now drawn only while each intact disk has the damaged voter's log.
