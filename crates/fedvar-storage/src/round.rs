@@ -95,12 +95,14 @@ impl Round {
     pub async fn run<T>(self, validate: &impl Fn(Response) -> Result<T, Failure>) -> Result<T, Failure> {
         let (round, has_permit) = (Arc::new(self), AtomicBool::new(false));
         let wait_until_open = async {
+            let mut body_wait = Duration::ZERO;
             loop {
                 tokio::time::sleep(BREAKER_CHECK_INTERVAL).await;
                 let awaits_body = round.progress.response_time.lock().is_some();
+                body_wait += BREAKER_CHECK_INTERVAL * u32::from(awaits_body);
                 if awaits_body || !has_permit.load(Relaxed) {
                     let (path, class) = (&round.request.path, round.context.class);
-                    round.state.permits.lock_schedule().record_delayed_read(path, class, awaits_body, Instant::now());
+                    round.state.permits.lock_schedule().record_delayed_read(path, class, body_wait, Instant::now());
                 }
                 let error = round.state.permits.find_read_error(round.context.class, &round.request);
                 if let Some(error @ ReadError::CircuitOpen { .. }) = error {

@@ -22,6 +22,8 @@ const STRAGGLER_FACTOR: u32 = 4;
 const MAX_STRAGGLER_CREDIT: u32 = 8;
 /// A backlog counts for this long after its last delayed read, so that a short gap in it admits no surge.
 const BACKLOG_LIFETIME: Duration = Duration::from_secs(3);
+/// A slow site delays the heads of its responses. A body that takes this long shows a full link.
+const MIN_SLOW_BODY_WAIT: Duration = Duration::from_millis(600);
 /// So many probes take long enough for the readers to notice the recovery of a site that was down.
 const CONFIRMING_RESPONSE_COUNT: u32 = 5;
 const MAX_INVALID_OBJECT_COUNT: usize = 16;
@@ -48,6 +50,8 @@ pub(crate) struct SiteHealth {
     straggler_credit: u32,
     /// The latest time at which an interactive read had waited long for a permit or for the link.
     delayed_read_time: Option<Instant>,
+    /// The same for [`MIN_SLOW_BODY_WAIT`].
+    slow_body_time: Option<Instant>,
     /// The same for the other classes.
     delayed_bulk_read_time: Option<Instant>,
     /// The failures since the last valid response, and the latest of them.
@@ -96,18 +100,21 @@ impl SiteHealth {
     }
 
     /// The latest response shows that a site has become slow before the median does. That explains only a wait for a permit.
-    pub fn record_delayed_read(&mut self, class: WorkClass, awaits_body: bool, now: Instant) {
+    pub fn record_delayed_read(&mut self, class: WorkClass, body_wait: Duration, now: Instant) {
         if class != WorkClass::Interactive {
             self.delayed_bulk_read_time = Some(now);
-        } else if awaits_body || !self.slowness.is_raised(self.latest_answer.1) {
+        } else if !body_wait.is_zero() || !self.slowness.is_raised(self.latest_answer.1) {
             self.delayed_read_time = Some(now);
+            self.slow_body_time = self.slow_body_time.max((body_wait >= MIN_SLOW_BODY_WAIT).then_some(now));
         }
     }
 
     /// Returns whether the demand exceeds the permits or the link of a site that is not slow.
     pub fn is_backlogged(&self, now: Instant) -> bool {
-        let has_delayed_read = self.delayed_read_time.is_some_and(|time| now < time + BACKLOG_LIFETIME);
-        self.slowness.may_have_link_queue(now) || (has_delayed_read && self.get_slow_latency().is_none())
+        let is_recent = |time: Option<Instant>| time.is_some_and(|time| now < time + BACKLOG_LIFETIME);
+        self.slowness.may_have_link_queue(now)
+            || (is_recent(self.delayed_read_time) && self.get_slow_latency().is_none())
+            || (is_recent(self.slow_body_time) && self.throughput.is_advancing())
     }
 
     /// Returns whether reads of any class wait for the site, while it sends data.

@@ -295,9 +295,9 @@ impl Schedule {
     }
 
     /// Records a read of `path` that has waited long for a permit or for its body, unless a fault explains that.
-    pub fn record_delayed_read(&mut self, path: &str, class: WorkClass, awaits_body: bool, now: Instant) {
+    pub fn record_delayed_read(&mut self, path: &str, class: WorkClass, body_wait: Duration, now: Instant) {
         if !self.is_failing_object(path, now) {
-            self.health.record_delayed_read(class, awaits_body, now);
+            self.health.record_delayed_read(class, body_wait, now);
         }
     }
 

@@ -24,6 +24,8 @@ const TRIAL_DURATION: Duration = Duration::from_secs(4);
 const GROWTH_FACTOR: f64 = 1.5;
 /// While the throughput keeps this share of that at the start of a trial, earlier tasks can still fill the link.
 const MIN_THROUGHPUT_SHARE: f64 = 0.5;
+/// For this long after a trial has lowered the latency, the link is the likely cause of a silence.
+const FULL_LINK_LIFETIME: Duration = Duration::from_secs(30);
 /// By then, the longest timeout has ended those tasks.
 const MAX_DRAINING_TIME: Duration = Duration::from_secs(120);
 
@@ -50,6 +52,8 @@ pub(super) struct Slowness {
     /// The recent or the usual throughput, whichever is higher.
     bytes_per_second: f64,
     trial: Option<Trial>,
+    /// When fewer tasks last lowered a raised latency.
+    drained_time: Option<Instant>,
 }
 
 impl Slowness {
@@ -90,7 +94,12 @@ impl Slowness {
         if !self.is_raised(median) && !self.is_raised(latency) {
             (self.max_silence, self.had_surge) = (Duration::ZERO, false);
         }
-        let is_explained = median <= SILENCE_FACTOR * self.max_silence && !self.had_surge && self.trial.is_none();
+        if !self.is_raised(median) && self.may_have_link_queue(now) {
+            self.drained_time = Some(now);
+        }
+        let was_link_full = self.drained_time.is_some_and(|time| now < time + FULL_LINK_LIFETIME);
+        let is_explained =
+            median <= SILENCE_FACTOR * self.max_silence && !self.had_surge && !was_link_full && self.trial.is_none();
         if !self.is_raised(median) || is_explained {
             self.trial = None;
         } else if self.trial.is_none_or(|trial| median > trial.median_latency.mul_f64(GROWTH_FACTOR)) {

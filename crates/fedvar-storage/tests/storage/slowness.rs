@@ -211,3 +211,30 @@ async fn site_that_becomes_slow_under_a_steady_load_gets_no_limit() {
         tokio::join!(time_reads(&reader, 1800, 50, read_size, INTERACTIVE), sample_conditions);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn silence_soon_after_a_full_link_does_not_make_a_site_slow() {
+    let site = ModelSite::with_latency(30);
+    site.0.lock().bytes_per_second = 1e6;
+    let (storage, reader) = open_reader(site.clone());
+    time_reads(&reader, 100, 50, 10_000, INTERACTIVE).await;
+    time_reads(&reader, 450, 150, 10_000, INTERACTIVE).await;
+    time_reads(&reader, 200, 50, 10_000, INTERACTIVE).await;
+    site.set_action(Action::Respond(Duration::from_secs(2)));
+    let _load = start_load(&reader, 50, 1, INTERACTIVE);
+    sleep(Duration::from_secs(5)).await;
+    assert!(get_condition(&storage).may_have_link_queue);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_take_long_are_a_backlog_although_the_site_counts_as_slow() {
+    let site = ModelSite::with_latency(2000);
+    let (storage, reader) = open_reader(site.clone());
+    let _load = start_load(&reader, 50, 10_000, INTERACTIVE);
+    sleep(Duration::from_secs(9)).await;
+    assert_eq!(get_condition(&storage), SiteCondition { is_slow: true, ..SiteCondition::default() });
+    site.0.lock().faulty_path_action = Some(Action::StallBody(Duration::from_secs(2)));
+    tokio::spawn(time_path_read(reader, "faulty".into(), 1, INTERACTIVE));
+    sleep(Duration::from_secs(1)).await;
+    assert!(get_condition(&storage).is_backlogged);
+}
