@@ -10,7 +10,7 @@ The fixes were made in parallel, each with the tests near it. Their first joint 
 | A long run is related | Three fixtures avoided runs near their misses, until [calls-124](bugs/calls-124-miss-in-a-run.md) was fixed. | Yes, since they are restored |
 | A copy-number witness is called at half of the bases | The people model counts each base. | Yes |
 | `trust_index` is uncounted in every region | The test reads the hit from `exists`. | Yes |
-| A possibly rare variant | The load driver accepts an inconclusive site if it has a variant that is rare with everybody as reference. | No: it accepts both answers there |
-| An allele without an end reaches 2.5 Mb | `public_files` accepts `related_variants` for a region in that reach, and an unlisted one near over eight variants. | No: it accepts both answers there |
+| A possibly rare variant | The load driver computes which variants are possibly rare, and requires the reason. | Nearly: it accepts both answers at a site with a rare pair of adjacent common variants |
+| An allele without an end reaches 2.5 Mb | `public_files` requires `related_variants` for a region in that reach, and computes the reason of a long run. | Yes. As before, it accepts both answers near a stated possible interval or a listed composite |
 
 The lesson is to run the whole suite after each rule that refuses input, and not only after the last.
