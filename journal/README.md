@@ -14,6 +14,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [call-quality](call-quality.md): Call quality is judged when a file is decoded
 - [call-sets](call-sets.md): Coverage belongs to a call set
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
+- [checks-of-the-calls](checks-of-the-calls.md): The checks of issue 60
 - [check-of-clients](check-of-clients.md): The check of the clients
 - [check-of-recovery](check-of-recovery.md): A check of damage, upgrades, erasures and full disks before 0.5
 - [check-of-targets](check-of-targets.md): Is a gene or a protein query absent only if nothing carried could be it?

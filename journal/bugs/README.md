@@ -96,6 +96,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [calls-130-witness-off-target](calls-130-witness-off-target.md): A deletion was absent although nobody whose call set covers it was called
 - [calls-131-reason-of-unknown-carriers](calls-131-reason-of-unknown-carriers.md): `filtered` displaced `no_genotypes` in a combination
 - [calls-132-filtered-without-counts](calls-132-filtered-without-counts.md): A filtered variant had the count 0 instead of `null`
+- [calls-133-overhang-of-the-last-period](calls-133-overhang-of-the-last-period.md): A computed summary has missing calls after a contig's last period
 - [clients-101-page-drops-conditions](clients-101-page-drops-conditions.md): The page dropped "Two alleles or more" and showed "Present"
 - [clients-102-repeated-option](clients-102-repeated-option.md): A repeated file option kept only its last value
 - [clients-103-split-waiting-list](clients-103-split-waiting-list.md): The ID of an interrupted split list had only its first part
