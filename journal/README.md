@@ -18,6 +18,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [check-of-clients](check-of-clients.md): The check of the clients
 - [check-of-recovery](check-of-recovery.md): A check of damage, upgrades, erasures and full disks before 0.5
 - [check-of-targets](check-of-targets.md): Is a gene or a protein query absent only if nothing carried could be it?
+- [check-of-watches](check-of-watches.md): The check of watches and waiting queries
 - [circuit-breaker](circuit-breaker.md): One circuit breaker for objects and sites
 - [cluster-time](cluster-time.md): One node's clock and settings
 - [cohort-size](cohort-size.md): No query isolates a person by their values

@@ -19,6 +19,10 @@ Sixteen such owners stopped everybody's events. Also, a registration's wait for 
 
 **Cost.** The leader runs up to 80 queries of watches at a time, and not 16. A registration whose sheet has a withdrawal can take the full 60 s while any owner is behind at its site; the withdrawals are in force before that.
 
-**What remains.** Beyond 64 background queries of all owners, an evaluation waits for its long query as before, and the events behind it are late without an error. A query that reads several changed sites gives their events together.
+**What remains.**
+- Beyond 64 background queries of all owners, an evaluation waits for its long query as before, and the events behind it can be late without an error. A test with 70 owners and a site that needs 120 s showed that in 1 of 6 runs, so it was not added.
+- A query that reads several changed sites gives their events together.
+- An evaluation goes on with its catalog after a site has changed, and discards that site's answers.
 
-**Tests.** `tests/watches/test_delayed_events.py`.
+**Tests.** `tests/watches/test_delayed_events.py`. Its first version failed 1 of 10 runs on a starved machine. The cause was not traced. It took any read of the slow site for the start of the evaluation, so both sites can have been in one query.
+It now waits for a later watch of the owner.

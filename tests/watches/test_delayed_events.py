@@ -6,20 +6,16 @@ from support.polling import poll_condition, wait_until
 from support.watches import FIRST
 
 
-def count_reads(members, site):
-    return urllib3.request("GET", f"{members.federation.control_urls[site]}/counters").json()["read_count"]
-
-
 def add_slow_dataset(members, token_id):
-    """Gives site b 400 files that take a second each. Returns a client of the user `away`, who had `token_id`."""
+    """Gives site b 400 files that take 0.3 s each. Returns a client of the user `away`, who had `token_id`."""
     members.delete_resource(f"tokens/{token_id}")
     paths = [members.federation.write_vcf(f"P{index}", f"P{index}", [format_snv(300)]) for index in range(400)]
     members.register_carriers(0, site="b", dataset="slow", files=[{"path": path} for path in paths])
     members.service.administer("PATCH", "/v1/sites/b", {"max_concurrent_reads": 1})
     members.federation.set_latency(0.3, "b")
-    read_count = count_reads(members, "b")
     client, _ = members.create_client("away")
-    wait_until(lambda: count_reads(members, "b") > read_count)
+    # The older watches start before this one, so no query of theirs has a later change of site a too.
+    members.create_watch("chr1:1-10", client, sites=["a"])
     return client
 
 
