@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import urllib3
 from support.federation import format_snv
+from support.known_bugs import check_promise
 from support.recoveries import begin_recovery
 from support.sample_data import write_reference
 
@@ -56,6 +57,18 @@ def test_shared_name_is_refused_after_a_restore(federation, is_summary):
         assert 'a name that is in dataset "exomes"' in process.stderr
         restored.add_dataset(write_cohort(federation, "others", ["LAB-20393"]))
         restored.add_dataset(*source, dataset_id="exomes")
+
+
+@pytest.mark.known_bug("files-109", "a backup has no sample_prefix, and no header has one")
+def test_prefixed_name_is_compared_with_a_restored_dataset(federation):
+    for name in ("exomes", "genomes"):
+        path = write_cohort(federation, name, ["LAB-20391", f"LAB-{name}"])
+        federation.write_table(f"{name}.tsv", "path sample_prefix", f"{path} x_")
+    federation.add_dataset("--manifest", "exomes.tsv", dataset_id="exomes")
+    assert federation.is_refused("--manifest", "genomes.tsv")
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        check_promise(restored.is_refused("--manifest", "genomes.tsv"), "accepted")
 
 
 def test_reinstated_name_is_compared_with_a_restored_dataset(federation):

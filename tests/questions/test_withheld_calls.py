@@ -5,6 +5,7 @@ import random
 
 import pytest
 from support.federation import format_snv, start_federation
+from support.known_bugs import check_promise
 
 SOURCES = ["files", "file summaries", "dataset summary"]
 STATUSES = ["case"] * 5 + ["relative"] * 6 + ["control"] * 9
@@ -190,6 +191,18 @@ def test_only_case_with_records_on_y_has_no_visible_status(federation, source):
     for contig in ("chrX", "chrY"):
         result = federation.get_result(kind="records", region=contig, people={"status": ["case"]})
         assert not any(row["hemizygous_count"] for row in result["records"]) and result["verdict"] != "absent", result
+
+
+@pytest.mark.known_bug("privacy-103", "nothing shows who is male if females have records on Y")
+def test_only_male_case_is_hidden_if_everybody_has_a_record_on_y(federation):
+    paths = []
+    for index, name in enumerate(NAMES):
+        call = "1" if index == 0 or index >= 11 else "0/1"
+        records = [format_snv(5_000_100 + index, call, "chrX"), format_snv(5_000_100, "1", "chrY")]
+        paths.append(federation.write_vcf(f"{name}-{next(dataset_numbers)}", name, records))
+    register_files(federation, "files", paths)
+    rows = federation.get_result(kind="records", region="chrX", people={"status": ["case"]})["records"]
+    check_promise(not any(row["hemizygous_count"] for row in rows), rows)
 
 
 def test_only_haploid_case_is_withheld_without_any_sexes(federation):
