@@ -2,7 +2,7 @@
 
 **The rule.** Whenever a user's complete query shows more than before, with today's withdrawals applied to both, their watch has an event or an error within 60 s plus its evaluation time. No event lacks such a change.
 
-The runs used debug builds on 32 cores at a load of 100 to 260. All had watches-115 to watches-117; the first five rows preceded the error `withheld_calls` and the count of a summary's withdrawals.
+The runs used debug builds on 32 cores at a load of 100 to 260. All had watches-115 to watches-117; the first five rows preceded the error `withheld_calls`, and the first six the count of a summary's withdrawals.
 
 | Check | Result |
 | --- | --- |
