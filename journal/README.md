@@ -14,7 +14,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [call-quality](call-quality.md): Call quality is judged when a file is decoded
 - [call-sets](call-sets.md): Coverage belongs to a call set
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
-- [checks-of-the-calls](checks-of-the-calls.md): The checks of issue 60
+- [checks-of-the-calls](checks-of-the-calls.md): Does one question get the same answer on every path?
 - [check-of-clients](check-of-clients.md): The check of the clients
 - [check-of-recovery](check-of-recovery.md): A check of damage, upgrades, erasures and full disks before 0.5
 - [check-of-targets](check-of-targets.md): Is a gene or a protein query absent only if nothing carried could be it?
@@ -79,8 +79,8 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [masked-pages](masked-pages.md): Withdrawn people are subtracted
 - [memory-by-range](memory-by-range.md): Memory by genome range
 - [models-of-0.5](models-of-0.5.md): What the models and fixtures had to learn
-- [must-show-of-files](must-show-of-files.md): What a file covers: the checks of issue 63
-- [must-show-of-privacy](must-show-of-privacy.md): Withdrawals, denials and central data: the checks of issue 65
+- [must-show-of-files](must-show-of-files.md): What a file covers: the checks before 0.5
+- [must-show-of-privacy](must-show-of-privacy.md): Withdrawals, denials and central data: the checks before 0.5
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload

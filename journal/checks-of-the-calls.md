@@ -1,8 +1,8 @@
-# The checks of issue 60
+# Does one question get the same answer on every path?
 
 | Must show | Result |
 | --- | --- |
-| `repro run calls` | Holds: 27 of 27, before the fixes calls-130 to calls-132. Several scripts of calls-107, 111, 113, 116 and 117 pass with "inconclusive", which they allow, and one by naming the dataset as uncounted. |
+| The testers' scripts of 0.4 | Holds: 27 of 27, before the fixes calls-130 to calls-132. Several scripts of calls-107, 111, 113, 116 and 117 pass with "inconclusive", which they allow, and one by naming the dataset as uncounted. |
 | The leads of those reports | Tried, [below](#leads). |
 | Seeded tests without a model | Holds. All 19 cases of `test_invariants.py` and `test_cached_answers.py` fail on 0.4 and pass now. |
 | `feature_pairs` draws `calls`, `min_dosage` and consequences | Holds. |
@@ -50,7 +50,7 @@ The rise comes only from the second transcript of each synthetic gene, which has
 | Shared scans with other options | They compare all options. This was only read. |
 | A withdrawal in only the sheet, in a gVCF's gap; a file split by type in a pseudoautosomal region | Files and summaries agreed in one small example of each. The reports have no script. |
 | A symbolic query without an end covers other people under `people` than under `group_by` | It follows the documented rule, and is unchanged. |
-| An annotation on Y that differs after a withdrawal (`t-fixes1`) | Not traced. Their seed 52 showed no difference in 277 queries. |
+| An annotation on Y that differs after a withdrawal | Not traced. Their seed 52 showed no difference in 277 queries. |
 | An `unlisted_sample_count` of 4294967295 in 0.4 | Not reproduced. The wrong denominators of that log are calls-102, which `test_hot_block_has_the_calls_of_each_position` covers. |
 
 ## Tests that were too weak

@@ -1,4 +1,4 @@
-# What a file covers: the checks of issue 63
+# What a file covers: the checks before 0.5
 
 Each line of the issue's "Must show", with its result before the release of 0.5. "0.4" is the real binary of `44879dd5`.
 

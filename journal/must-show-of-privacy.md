@@ -1,4 +1,4 @@
-# Withdrawals, denials and central data: the checks of issue 65
+# Withdrawals, denials and central data: the checks before 0.5
 
 Each line of the issue's "Must show", with its result before the release of 0.5.
 

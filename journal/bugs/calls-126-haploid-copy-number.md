@@ -5,7 +5,7 @@
 **Cause.** CN was read only for a sample without a called allele.
 
 **Fix.** On an autosome, a haploid call with CN on a symbolic record or a segment becomes diploid, and homozygous only with CN 0. Y keeps the written ploidy.
-So did X at first, and the tester `t-fixes1` showed that a female's `1` with CN 1 was still biallelic there. The decoder does not know the sex, but CN implies it: an ALT with CN 1 or over 2, and REF with CN over 1, become diploid.
+So did X at first, and an independent tester showed that a female's `1` with CN 1 was still biallelic there. The decoder does not know the sex, but CN implies it: an ALT with CN 1 or over 2, and REF with CN over 1, become diploid.
 A male's triplication is thus read as a female's duplication, unless `sex_column` caps it at one allele. CN 0 stays hemizygous: it is biallelic for either sex, and a female then adds one allele instead of two.
 A summary of 0.4 keeps the wrong counts until it is written again, which the upgrade steps name.
 
