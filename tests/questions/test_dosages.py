@@ -73,6 +73,24 @@ def test_copy_number_gives_the_ploidy_of_a_haploid_call_on_x(federation):
         assert federation.get_result(region="chrX:6000-7000", min_dosage=2)["carrier_count"] == 2
 
 
+def count_hemizygous_male(federation, alternate):
+    record = format_record((5000, "N", alternate), "1:3 0/0:2", keys="GT:CN", info="END=9000", contig="chrX")
+    federation.write_table("sheet.tsv", "sample sex", "P0 male", "P1 female")
+    name = federation.write_vcf("segments", list_people(2), [record], HEADER_LINES)
+    federation.add_dataset(name, "--samples=sheet.tsv", "--sex-column=sex")
+    return federation.get_result(variant=f"chrX:5000:N:{alternate}")["hemizygous_count"]
+
+
+def test_male_repeat_expansion_on_x_is_hemizygous(federation):
+    assert count_hemizygous_male(federation, "<CNV:TR>") == 1
+
+
+@pytest.mark.known_bug("calls-126", "the decoder widens the call without the sex, and `sex_column` does not undo that")
+def test_male_triplication_on_x_is_hemizygous(federation):
+    hemizygous_count = count_hemizygous_male(federation, "<DUP>")
+    check_promise(hemizygous_count == 1, hemizygous_count)
+
+
 @pytest.mark.known_bug("calls-127", "two lines that normalize to one variant are one allele, also on one haplotype")
 def test_two_deletions_of_one_unit_may_be_a_deletion_of_two(federation):
     register_gene(federation, replacements=[(5000, "T" + "CAG" * 6 + "T")])

@@ -58,6 +58,11 @@ impl CopyNumberAllele {
         };
         Some(Self { variant: variant.clone(), is_loss, is_gain, copy_count })
     }
+
+    /// The CN of `<CNV:TR>` is a ratio of lengths, and says nothing about the ploidy.
+    pub fn is_tandem_repeat(&self) -> bool {
+        get_symbolic_id(&self.variant.alternate).is_some_and(fedvar_genome::variant_type::is_tandem_repeat)
+    }
 }
 
 /// Returns the variants among `alleles` that can explain `copy_number`.

@@ -556,6 +556,7 @@ impl<'a> RecordCollector<'a> {
         let copy_numbers = uses_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
         let changes_copy_number = span_kind == SpanKind::CopyNumberBlock || !self.copy_number_alleles.is_empty();
         match &copy_numbers {
+            Some(_) if self.copy_number_alleles.iter().any(CopyNumberAllele::is_tandem_repeat) => {}
             Some(copy_numbers) if decoder.is_autosome => copy_numbers.widen_haploid_calls(self.genotypes),
             Some(copy_numbers) if self.is_x && changes_copy_number => copy_numbers.widen_calls_on_x(self.genotypes),
             _ => {}
