@@ -84,6 +84,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload
+- [overload-of-cores](overload-of-cores.md): An overload of the service's cores
 - [page-admission](page-admission.md): Which summary pages the cache keeps
 - [page-sign-in](page-sign-in.md): The page signs in with an authorization code and PKCE
 - [parallel-ci](parallel-ci.md): CI in parallel

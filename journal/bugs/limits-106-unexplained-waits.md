@@ -48,3 +48,7 @@ At 100 queries/s, the p99 during the fault was 7.3 s, and all 4,398 answers were
 original run. Two dependent reads give 6 to 7.5 s; that this explains the rest is inferred from the sums. No answer that includes the site can come sooner than its reads.
 
 The only faster answer omits the site, although it answers and its permits keep up. That would turn complete answers into partial ones. A client that prefers speed has `interim` and `timeout_s`.
+
+## The killed worker at full size
+
+[Later runs](../overload-of-cores.md#the-other-requirements-of-the-limits) on `full` reproduced a p99 above 1 s: for one second at 3,600 queries/s, and for eight at 4,800, where one site's limit also refused 1,272. It is not fixed.
