@@ -483,3 +483,5 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [watches-115-one-possible-hit-hides-another](watches-115-one-possible-hit-hides-another.md): watches-115: one possible hit hid another, and a hit hid withheld calls
 - [watches-116-change-that-adds-nobody](watches-116-change-that-adds-nobody.md): watches-116: a watch could not tell new data from another new version
 - [watches-117-long-evaluation-delays-others](watches-117-long-evaluation-delays-others.md): watches-117: one long evaluation delayed all of its owner's events
+- [watches-118-false-error-after-a-withdrawal](watches-118-false-error-after-a-withdrawal.md): A withdrawal alone gives a watch a false error (open)
+- [watches-119-two-silent-misses](watches-119-two-silent-misses.md): A watch missed a withheld carrier, and one who replaced another after a removal

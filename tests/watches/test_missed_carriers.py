@@ -4,6 +4,7 @@ import fedvar
 import pytest
 from support.cluster import kill_node, restart_node
 from support.federation import format_snv, start_federation
+from support.known_bugs import check_promise
 from support.large_file import SLOW_BYTE_RATE, write_large_vcf
 from support.polling import poll_condition, wait_until
 from support.recoveries import start_restored_cluster
@@ -314,6 +315,49 @@ def test_summary_that_withdraws_a_carrier_and_adds_another_gives_an_error(member
     members.create_watch("chr1:300:A:G")
     register_release("P0 no", "P1 yes", "P2 no")
     wait_until(lambda: members.list_error_codes() == ["unseen_withdrawal"])
+
+
+def register_single_files(members, calls, withdrawn_name=None, other_paths=(), **fields):
+    """Each person of `calls` has their own file, and the cases are those from P11 on."""
+    federation = members.federation
+    for name, call in calls.items():
+        if not (federation.directory / f"{name}.vcf.gz").exists():
+            federation.write_vcf(name, name, [format_snv(50), format_snv(300, call), format_snv(900)])
+    rows = [f"{name} {'yes' if name == withdrawn_name else 'no'} {int(name[1:]) >= 11}" for name in calls]
+    federation.write_table("sheet.tsv", "sample withdrawn is_case", *rows)
+    files = [{"path": path} for path in [*(f"{name}.vcf.gz" for name in calls), *other_paths]]
+    fields |= {"files": files, "samples_path": "sheet.tsv", "queryable_columns": ["is_case"]}
+    members.register_carriers(0, dataset="lab", **fields)
+
+
+def test_withheld_carrier_gives_an_event_beside_hidden_evidence_without_genotypes(members):
+    other_paths = [members.federation.write_vcf("sites", "", ["chr1 700 . A G . PASS ."])]
+    calls = {f"P{index}": "0/0" if index < 11 else "./." for index in range(16)}
+    for withdrawn_name in (None, "P0"):
+        register_single_files(members, calls, withdrawn_name, other_paths)
+    members.create_watch("chr1:300:A:G", people={"is_case": ["True"]})
+    register_single_files(members, calls | {"P16": "0/1"}, "P0", other_paths)
+    wait_until(members.client.list_watch_events)
+
+
+def test_carrier_who_replaces_a_withdrawn_one_after_a_removal_gives_an_error(members):
+    calls = {f"P{index}": "0/1" if index == 0 else "0/0" for index in range(5)}
+    register_single_files(members, calls)
+    members.create_watch("chr1:250-350", **RARE)
+    members.federation.run_command("admin", "site", "pause", "b")
+    members.delete_resource("datasets/lab")
+    register_single_files(members, calls | {"P5": "0/1"}, "P0")
+    members.federation.run_command("admin", "site", "resume", "b")
+    wait_until(lambda: members.client.list_watch_events() or members.list_error_codes() == ["unseen_withdrawal"])
+
+
+@pytest.mark.known_bug("watches-118", "a dataset without a withdrawn person's file differs from the active one")
+def test_withdrawal_of_a_whole_file_gives_no_error(members):
+    calls = {f"P{index}": "0/1" if index == 0 else "0/0" for index in range(5)}
+    register_single_files(members, calls, min_cohort_size=1)
+    members.create_watch("chr1:300:A:G", people={"is_case": ["False"]})
+    register_single_files(members, calls, "P4", min_cohort_size=1)
+    check_promise(not poll_condition(lambda: any(members.list_error_codes()), 30), members.list_error_codes())
 
 
 def test_site_that_is_too_slow_fails_only_its_own_counts(members):

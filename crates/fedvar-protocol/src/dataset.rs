@@ -168,7 +168,7 @@ pub struct Dataset {
 pub struct Lineage {
     /// An earlier version since which the dataset has gained no person, record, value or setting.
     pub content_version: Option<DatasetVersion>,
-    /// The commits that have withdrawn somebody.
+    /// The commits that have withdrawn somebody, from an arbitrary start.
     pub withdrawal_commit_count: u32,
 }
 

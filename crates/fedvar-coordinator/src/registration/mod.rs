@@ -241,7 +241,7 @@ async fn validate_dataset(
         let dataset = Dataset {
             lineage: active
                 .map(|active| derive_lineage((&active.0, &active.1), (&dataset, &files)))
-                .unwrap_or_default(),
+                .unwrap_or_else(|| create_lineage(&files, catalog.version)),
             shared_person_counts: comparer.count_shared_people(&catalog, &dataset, &sources, &Default::default())?,
             ..dataset
         };
@@ -296,6 +296,13 @@ fn have_same_definition(first: &Dataset, second: &Dataset) -> bool {
     let Dataset { version, changes, scanned_size, lineage, .. } = *first;
     let shared_person_counts = first.shared_person_counts.clone();
     *first == Dataset { version, changes, scanned_size, lineage, shared_person_counts, ..second.clone() }
+}
+
+/// A watch can still have the counts of a removed dataset with this ID, so withdrawals start from a count that it lacks.
+fn create_lineage(files: &Arc<DatasetFiles>, catalog_version: u64) -> Lineage {
+    let has_withdrawal = !collect_withdrawals(Some(files)).is_empty();
+    let withdrawal_commit_count = if has_withdrawal { (1 << 30) + (catalog_version % (1 << 30)) as u32 } else { 0 };
+    Lineage { content_version: None, withdrawal_commit_count }
 }
 
 /// Returns the lineage of `new`. `active` has the withdrawals of its sheet.
