@@ -31,6 +31,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together
 - [cost-of-the-fixes-of-0.5](cost-of-the-fixes-of-0.5.md): What the fixes of 0.5 cost together
+- [cost-of-the-second-fixes](cost-of-the-second-fixes.md): What the fixes after the speed work cost
 - [damage-beside-an-older-disk](damage-beside-an-older-disk.md): Damage at one voter beside an older disk at another
 - [dataset-summaries](dataset-summaries.md): Summarizing a dataset of many files
 - [decode-priorities](decode-priorities.md): Keeping cores for interactive work
