@@ -20,4 +20,4 @@
 | A panel has no result set for a variant outside its targets | It is uncovered, and `info` names it. Nothing is shown as a miss. |
 | MAF without HGVS or rsIDs is refused | The error names the option. The manual promised too much. |
 
-Not tried: a real spreadsheet program, and the real seqr and GDI portal. A BEDPE file is read as BED, so only its first region is queried.
+Not tried: a real spreadsheet program, and the real seqr and GDI portal.

@@ -120,6 +120,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [clients-121-beacon-counts](clients-121-beacon-counts.md): Beacon counted withdrawn people, and gave 0 results beside a hit
 - [clients-122-untitled-row-number](clients-122-untitled-row-number.md): An untitled row that starts with its number was answered at another position
 - [clients-123-frame-mentions-assembly](clients-123-frame-mentions-assembly.md): Python answered a frame on another assembly than it mentioned
+- [clients-124-bedpe](clients-124-bedpe.md): A BEDPE file was answered for its first regions only
 - [count-1-sheet-loses-withdrawal](count-1-sheet-loses-withdrawal.md): A hand-edited sheet lost a withdrawal
 - [count-2-manifest-invents-people](count-2-manifest-invents-people.md): A manifest invented and merged people
 - [count-3-summary-in-two-datasets](count-3-summary-in-two-datasets.md): A summary let the same files into a second dataset

@@ -16,6 +16,7 @@ use crate::{ListError, ListParser, ListText, TargetList};
 
 declare_patterns! {
     JOINED_CONTIG = ".chr[0-9xym]+$|[a-z+.-][0-9]{1,3}$";
+    PREFIXED_CHROMOSOME = "^chr(?:[0-9]{1,2}|[xy]|mt?)$";
     /// Such a name is an assembly, or one of a series of features.
     NUMBERED_NAME = "^(?:b|hs|mm)[0-9]+$";
 }
@@ -45,6 +46,9 @@ pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<Targ
             return Err(create_error("it has two regions, as if a line break between two files is missing"));
         }
         let contig = clean_cell(contig);
+        if has_second_region(line, &contig, &positions) {
+            return Err(create_error("fields 4 to 6 are a second region, as in BEDPE; give each region its own line"));
+        }
         if !names.has_contig(&contig) {
             names.check_lookups()?;
             return Err(create_error("the assembly has no such contig"));
@@ -77,6 +81,16 @@ fn is_two_lines(line: &str, field_count: usize, previous_field_count: usize) -> 
         JOINED_CONTIG.is_match(joined)
             && start.parse::<u64>().is_ok_and(|start| end.parse().is_ok_and(|end| start < end))
     })
+}
+
+/// Returns whether fields 4 to 6 of `line` are a region apart from `positions`. An overlapping one is only a remark, as
+/// `bedtools intersect -wb` writes it. A number in field 4 can be a count, so it is a contig only before a later range.
+fn has_second_region(line: &str, contig: &str, positions: &RangeInclusive<u64>) -> bool {
+    let Some([name, start, end]) = split_bed_fields(line).skip(3).map(clean_cell).next_array() else { return false };
+    let (Ok(start), Ok(end)) = (start.parse::<u64>(), end.parse::<u64>()) else { return false };
+    let is_prefixed = PREFIXED_CHROMOSOME.is_match(&name);
+    let is_apart = start >= *positions.end() || (is_prefixed && end < *positions.start());
+    start <= end && if name == contig { is_apart } else { is_prefixed }
 }
 
 /// Returns whether the fourth field of `line` shows that its column does not hold assemblies.
