@@ -3,8 +3,9 @@
 **Found by** an independent tester of the fixes of [watches-116](watches-116-change-that-adds-nobody.md). With a file for each person, one changed cell of `withdrawn` gives each watch with `people` and a hit
 the error `unseen_withdrawal` for a week, and can give a false `possible_hit`. Joint files do not. After a restore, an unchanged registration with an old withdrawal gives that error too.
 
-**Cause.** `derive_lineage` finds the validated dataset unequal to the active one once a whole file is withdrawn. The field was not traced. A backup has neither the digest of the values nor the withdrawals.
+**Cause.** The commit of a withdrawal erases the file's contigs, and keeps the dataset's contigs and call sets. The validation derives those again without that file, so `derive_lineage` found them unequal. A file that
+left the manifest with its person also changed the numbers of people. A backup has neither the digest of the values nor the withdrawals.
 
-**Not fixed,** for lack of time. The rule stays, because without it a new carrier beside a withdrawal was missed silently.
+**Fix.** `lineage.rs` compares what can add a hit: the settings, the entries of the files with records, the counted people and the sheet's values. It ignores what follows from those.
 
-**Test.** `test_withdrawal_of_a_whole_file_gives_no_error` is expected to fail.
+**Test.** `test_withdrawal_of_a_whole_file_gives_an_error_only_beside_another_change`, in which an added person or a replaced file must still give the error.

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 
 import pytest
 from support.federation import format_snv, start_federation
@@ -97,7 +98,7 @@ def test_no_query_tells_the_only_called_case_from_a_control(federation, source):
         else:
             check_withheld(result)
     fields = ("carrier_count", "called_sample_count", "missing_sample_count")
-    assert get_groups(results[-1], *fields) == {"case": (0, 0, 5), "relative": (0, 6, 0), "control": (0, 6, 3)}
+    assert get_groups(results[-1], *fields) == {"case": (None, 0, 5), "relative": (0, 6, 0), "control": (None, 6, 3)}
 
     # These answers isolate nobody, and are exact.
     assert federation.get_result(variant="chr1:100:A:G", people={"status": ["relative"]})["verdict"] == "absent"
@@ -133,6 +134,36 @@ def test_only_covered_case_is_withheld(federation, source, cause):
         check_withheld(federation.get_result(**target, people={"status": ["case"]}))
     result = federation.get_result(variant="chr1:100:A:G", group_by=["status"])
     assert get_groups(result, "carrier_count") == {"case": (5,), "relative": (6,), "control": (9,)}
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_group_with_a_withheld_call_has_no_zero_beside_a_hit(federation, source):
+    """At 100, the only called case is homozygous, and the last control is a carrier. No relative is called at 200."""
+    records = [
+        format_snv(100, format_calls(dict.fromkeys(range(1, 5), "./.") | {0: "1/1", 19: "0/1"})),
+        format_snv(200, format_calls(dict.fromkeys(range(5, 11), "./.") | {19: "0/1"})),
+    ]
+    register_files(federation, source, [write_joint_file(federation, records)])
+    variants = ["chr1:100:A:G", "chr1:200:A:G"]
+
+    def list_groups(result):
+        fields = ("carrier_count", "has_withheld_calls")
+        return {group["values"]["status"]: tuple(map(group.get, fields)) for group in result["groups"]}
+
+    withheld_groups = {"case": (None, True), "relative": (0, None), "control": (1, True)}
+    exact_groups = {"case": (0, None), "relative": (0, None), "control": (1, None)}
+    combinations = [{"variants": variants, "combine": combine} for combine in ("any", "all")]
+    for target in ({"variant": variants[0]}, {"region": "chr1:1-1000"}, *combinations):
+        result = federation.get_result(**target, group_by=["status"])
+        assert (result["verdict"], list_groups(result)) == ("present", withheld_groups), target
+    assert list_groups(federation.get_result(region="chr1:150-1000", group_by=["status"])) == exact_groups
+    entries = federation.get_result(variants=variants, group_by=["status"])["variants"]
+    assert list(map(list_groups, entries)) == [withheld_groups, exact_groups]
+    assert [entry["homozygous_count"] for entry in entries] == [None, 0]
+    groups = get_groups(entries[0], "allele_count", "homozygous_count", "allele_frequency")
+    assert groups == {"case": (None, None, None), "relative": (0, 0, 0), "control": (1, None, 1 / 12)}
+    report = federation.run_command("query", "count", variants[0], "--group-by", "status").stdout
+    assert re.search(r"status=case +withheld", report) and re.search(r"status=control +at least 1", report), report
 
 
 def test_other_calls_option_isolates_no_donor(federation):
@@ -283,11 +314,16 @@ def test_random_missing_calls_isolate_nobody_and_change_no_other_count(federatio
     rows_by_status, withheld_variant_count = {status: {} for status in STATUSES}, 0
     for (key, calls), entry in zip(dosages.items(), entries, strict=True):
         groups, expected = get_groups(entry, *fields), {}
+        unknown_statuses = {status for status in groups if groups[status][0] is None}
+        withheld_statuses = {group["values"]["status"] for group in entry["groups"] if group.get("has_withheld_calls")}
+        groups = {status: (counts[0] or 0, *counts[1:]) for status, counts in groups.items()}
         for status in rows_by_status:
             own_calls = [call for call, other in zip(calls, STATUSES, strict=False) if other == status]
             called_count = len(own_calls) - own_calls.count(None)
             expected[status] = (sum(filter(None, own_calls)), called_count, len(own_calls) - called_count)
             rows_by_status[status] |= {key[0]: groups[status]} if groups[status][0] else {}
+        assert withheld_statuses == {status for status in groups if groups[status] != expected[status]}, key
+        assert unknown_statuses == {status for status in withheld_statuses if not groups[status][0]}, key
         is_isolated = {status: 0 < counts[1] < MIN_GENOTYPED_COUNT for status, counts in expected.items()}
         if not entry["uncounted_datasets"]:
             assert groups == expected and not any(groups[status][0] for status in groups if is_isolated[status]), key

@@ -4,7 +4,6 @@ import fedvar
 import pytest
 from support.cluster import kill_node, restart_node
 from support.federation import format_snv, start_federation
-from support.known_bugs import check_promise
 from support.large_file import SLOW_BYTE_RATE, write_large_vcf
 from support.polling import poll_condition, wait_until
 from support.recoveries import start_restored_cluster
@@ -351,13 +350,35 @@ def test_carrier_who_replaces_a_withdrawn_one_after_a_removal_gives_an_error(mem
     wait_until(lambda: members.client.list_watch_events() or members.list_error_codes() == ["unseen_withdrawal"])
 
 
-@pytest.mark.known_bug("watches-118", "a dataset without a withdrawn person's file differs from the active one")
-def test_withdrawal_of_a_whole_file_gives_no_error(members):
-    calls = {f"P{index}": "0/1" if index == 0 else "0/0" for index in range(5)}
-    register_single_files(members, calls, min_cohort_size=1)
-    members.create_watch("chr1:300:A:G", people={"is_case": ["False"]})
-    register_single_files(members, calls, "P4", min_cohort_size=1)
-    check_promise(not poll_condition(lambda: any(members.list_error_codes()), 30), members.list_error_codes())
+@pytest.mark.parametrize("change", ["cell", "removed file", "added person", "replaced file"])
+def test_withdrawal_of_a_whole_file_gives_an_error_only_beside_another_change(members, change):
+    """The sheet's other values stay, and only P4 has a record on chr2."""
+    federation, names = members.federation, [f"P{index}" for index in range(6)]
+
+    def write_file(name, call):
+        return federation.write_vcf(
+            name, name, [format_snv(300, call), *[format_snv(9, "0/1", "chr2")] * (name == "P4")]
+        )
+
+    def register_files(paths, withdrawn_name=None):
+        rows = [f"{name} {'yes' if name == withdrawn_name else 'no'} case" for name in names]
+        federation.write_table("sheet.tsv", "sample withdrawn status", *rows)
+        fields = {"samples_path": "sheet.tsv", "queryable_columns": ["status"], "min_cohort_size": 1}
+        members.register_carriers(0, dataset="lab", files=[{"path": path} for path in paths], **fields)
+
+    added_path, *paths = [write_file(name, "0/1" if name == "P1" else "0/0") for name in names]
+    register_files(paths)
+    members.create_watch("chr1:300:A:G", people={"status": ["case"]})
+    if change == "replaced file":
+        write_file("P2", "0|0")
+    paths = [path for path in paths if (change, path) != ("removed file", "P4.vcf.gz")]
+    register_files(paths + [added_path] * (change == "added person"), "P4")
+    if change in ("cell", "removed file"):
+        members.wait_for_evaluation()
+        assert not poll_condition(lambda: any(members.list_error_codes()), 3), members.list_error_codes()
+        assert members.client.list_watch_events() == []
+    else:
+        wait_until(lambda: members.list_error_codes() == ["unseen_withdrawal"])
 
 
 def test_site_that_is_too_slow_fails_only_its_own_counts(members):

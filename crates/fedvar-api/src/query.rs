@@ -322,7 +322,7 @@ pub struct QueryResult {
     #[schema(value_type = Option<u64>)]
     pub allele_count: Nullable<u64>,
     /// Carriers with two or more copies and no other allele. Each count of a kind of carriers is `null` instead of 0 if
-    /// `carrier_count` is `null`.
+    /// `carrier_count` is `null`, or if calls are withheld.
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub homozygous_count: Nullable<u64>,
@@ -510,14 +510,21 @@ pub struct GroupResult {
     /// The value of each `group_by` column, or `null` for people without one.
     pub values: BTreeMap<String, Option<String>>,
     pub sample_count: u64,
-    pub carrier_count: u64,
-    pub allele_count: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub homozygous_count: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub hemizygous_count: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub filtered_carrier_count: Option<u64>,
+    /// Only if true: some of these people's calls are withheld, so each count of carriers or of their alleles is a lower
+    /// bound, and `null` instead of 0.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_withheld_calls: bool,
+    pub carrier_count: Option<u64>,
+    pub allele_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub homozygous_count: Nullable<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub hemizygous_count: Nullable<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub filtered_carrier_count: Nullable<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub called_sample_count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -526,8 +533,9 @@ pub struct GroupResult {
     pub unlisted_sample_count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub missing_sample_count: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub off_target_carrier_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub off_target_carrier_count: Nullable<u64>,
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub carrier_frequency: Nullable<f64>,

@@ -119,6 +119,8 @@ impl LookupResult {
 pub struct LookupDetails {
     /// By group, if there are several.
     pub group_counts: Vec<VariantCounts>,
+    /// The groups in which somebody's call is withheld.
+    pub withheld_group_indexes: Vec<u32>,
     /// By group, for [`crate::EvaluationOptions::returns_carriers`].
     pub carriers: Vec<SampleSet>,
     /// Beside `carriers`: see [`RegionAnswer::unknown_quality_carriers`].
@@ -151,7 +153,9 @@ impl LookupDetails {
         let other_sets = [&self.unknown_quality_carriers, &self.unknown_value_carriers, &self.unfiltered_carriers];
         let sets = self.carriers.iter().chain(other_sets);
         let set_sizes = sets.map(|carriers| size_of_val(carriers.as_words()));
-        size_of_val(&*self.group_counts) + variant_sizes.chain(set_sizes).sum::<usize>()
+        size_of_val(&*self.group_counts)
+            + size_of_val(&*self.withheld_group_indexes)
+            + variant_sizes.chain(set_sizes).sum::<usize>()
     }
 }
 
@@ -166,6 +170,7 @@ pub struct GroupTotals {
     pub carrier_count: u64,
     /// The same for `covered_people`.
     pub sample_count: u64,
+    pub has_withheld_call: bool,
 }
 
 impl GroupTotals {
@@ -316,7 +321,9 @@ impl RegionAnswer {
         self.evidence.merge(&evidence);
         let mut other_groups = groups.into_iter();
         for (totals, other_totals) in self.groups.iter_mut().zip(&mut other_groups) {
-            let GroupTotals { carriers, allele_count, covered_people, carrier_count, sample_count } = other_totals;
+            let GroupTotals { carriers, allele_count, covered_people, carrier_count, sample_count, has_withheld_call } =
+                other_totals;
+            totals.has_withheld_call |= has_withheld_call;
             assert_eq!(carrier_count + sample_count, 0, "the people of several parts are counted together");
             totals.carriers.insert_all(&carriers);
             totals.allele_count = totals.allele_count.saturating_add(allele_count);

@@ -20,6 +20,7 @@ mod files;
 mod former_withdrawals;
 mod identification;
 mod inspection;
+mod lineage;
 mod outdated;
 mod positions;
 mod readers;
@@ -41,7 +42,7 @@ use std::time::Duration;
 use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_genome::text::abbreviate_text;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Site};
-use fedvar_protocol::dataset::{Dataset, DatasetFiles, Lineage, Registration, RegistrationState};
+use fedvar_protocol::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
 use fedvar_protocol::file::FileEntry;
 use fedvar_protocol::person_directory::{PersonDirectory, Pseudonym};
 use fedvar_protocol::redaction::redact_quoted_values;
@@ -61,6 +62,7 @@ pub use self::exclusivity::SourceComparer;
 use self::exclusivity::{DatasetKey, SourceHashes};
 use self::file_contigs::FileContigLimit;
 pub use self::former_withdrawals::retain_withdrawals;
+use self::lineage::{create_lineage, derive_lineage};
 pub use self::outdated::read_outdated_datasets;
 pub use self::positions::create_purge;
 use self::readers::SiteReaders;
@@ -296,28 +298,6 @@ fn have_same_definition(first: &Dataset, second: &Dataset) -> bool {
     let Dataset { version, changes, scanned_size, lineage, .. } = *first;
     let shared_person_counts = first.shared_person_counts.clone();
     *first == Dataset { version, changes, scanned_size, lineage, shared_person_counts, ..second.clone() }
-}
-
-/// A watch can still have the counts of a removed dataset with this ID, so withdrawals start from a count that it lacks.
-fn create_lineage(files: &Arc<DatasetFiles>, catalog_version: u64) -> Lineage {
-    let has_withdrawal = !collect_withdrawals(Some(files)).is_empty();
-    let withdrawal_commit_count = if has_withdrawal { (1 << 30) + (catalog_version % (1 << 30)) as u32 } else { 0 };
-    Lineage { content_version: None, withdrawal_commit_count }
-}
-
-/// Returns the lineage of `new`. `active` has the withdrawals of its sheet.
-fn derive_lineage(active: (&Dataset, &Arc<DatasetFiles>), new: (&Dataset, &Arc<DatasetFiles>)) -> Lineage {
-    let get_values_digest = |files: &DatasetFiles| files.sheet.as_ref().and_then(|sheet| sheet.values_digest);
-    let generalized_person_counts = active.0.generalized_person_counts.clone();
-    let is_same = have_same_definition(active.0, &Dataset { generalized_person_counts, ..new.0.clone() })
-        && have_same_data(active.1, new.1)
-        && get_values_digest(active.1) == get_values_digest(new.1);
-    // Those of a summary arrive together with its data.
-    let has_withdrawal = !collect_withdrawals(Some(new.1)).is_subset(&collect_withdrawals(Some(active.1)));
-    Lineage {
-        content_version: is_same.then(|| active.0.get_content_version()),
-        withdrawal_commit_count: active.0.lineage.withdrawal_commit_count + u32::from(has_withdrawal),
-    }
 }
 
 impl ValidatedDataset {

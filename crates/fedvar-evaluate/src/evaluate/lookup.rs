@@ -89,7 +89,7 @@ impl Evaluator<'_> {
         let mut has_withdrawn_evidence = false;
         let mut last_end = if lookup.is_spelled_structural() { 0 } else { span.end };
         let is_count_only = self.options.is_count_only;
-        let mut repeat_rows = Vec::new();
+        let (mut repeat_rows, mut withheld_people) = (Vec::new(), Vec::new());
         for row in rows.select_rows(blocks, lookup.interval)? {
             if let Some(repeat) = RepeatRow::from_key(&row.key) {
                 repeat_rows.push((repeat, row));
@@ -108,7 +108,7 @@ impl Evaluator<'_> {
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
                 has_withdrawn_evidence |= !is_count_only && self.has_withdrawn_evidence(&row, &mut decoder)?;
-                result.reasons.extend(self.list_withheld_people(&row)?.first().map(|_| Reason::WithheldCalls));
+                withheld_people.extend(self.list_withheld_people(&row)?);
                 if variant.end > last_end && self.count_row(&row, &mut decoder)?.counts.exists() {
                     last_end = variant.end;
                 }
@@ -162,12 +162,18 @@ impl Evaluator<'_> {
                     *baseline += self.count_repeat_row(repeat_row, group)?;
                 }
             }
-            if matching_rows.is_empty()
-                && self.withhold_baselines((&key, &mut baselines), (blocks, &repeat_rows), baseline_cursor)?
-            {
-                result.reasons |= Reason::WithheldCalls;
+            if matching_rows.is_empty() {
+                withheld_people.extend(self.withhold_baselines(
+                    (&key, &mut baselines),
+                    (blocks, &repeat_rows),
+                    baseline_cursor,
+                )?);
             }
             self.count_matching_rows(lookup, (&key, &baselines), blocks, &matching_rows, &mut result, &mut details)?;
+        }
+        if !withheld_people.is_empty() {
+            details.withheld_group_indexes = self.list_group_indexes(&withheld_people);
+            result.reasons.extend(details.withheld_group_indexes.first().map(|_| Reason::WithheldCalls));
         }
         if let Some(people) = &mut details.people
             && classify_allele(&lookup.variant.alternate) == AlleleKind::Symbolic

@@ -52,7 +52,12 @@ impl Evaluator<'_> {
                 && (options.lists_segments || options.keeps_variant(key, sequence))
         };
         let visible = self.withhold_calls(blocks, &[selection.interval], &is_kept)?;
-        answer.evidence.add_reason_if(visible.has_withheld_call, Reason::WithheldCalls);
+        if !visible.withheld_people.is_empty() {
+            for (group, totals) in self.groups.into_iter().flatten().zip(&mut answer.groups) {
+                totals.has_withheld_call |= !visible.withheld_people.intersect(&group.people).is_empty();
+                answer.evidence.add_reason_if(totals.has_withheld_call, Reason::WithheldCalls);
+            }
+        }
         let selected_blocks = select_blocks(&visible.blocks, selection.interval)?;
         match operation {
             Operation::Count(_) if self.options.min_dosage > 1 => {

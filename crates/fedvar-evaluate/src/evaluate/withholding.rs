@@ -24,8 +24,8 @@ use crate::{EvaluateError, MAX_COUNTED_BASE_COUNT};
 /// Blocks in which no call is isolated.
 pub(super) struct VisibleBlocks<'b> {
     pub blocks: Cow<'b, [Block]>,
-    /// One of the query's people has a withheld call.
-    pub has_withheld_call: bool,
+    /// Can have people who are in no group.
+    pub withheld_people: SampleSet,
 }
 
 /// What the counts of a variant show of one person.
@@ -214,7 +214,7 @@ impl Evaluator<'_> {
         intervals: &[Interval],
         is_selected: &dyn Fn(&RowKey<'_>) -> bool,
     ) -> Result<VisibleBlocks<'b>, EvaluateError> {
-        let mut visible = VisibleBlocks { blocks: blocks.into(), has_withheld_call: false };
+        let mut visible = VisibleBlocks { blocks: blocks.into(), withheld_people: SampleSet::default() };
         let (Some(cohorts), Some(last_interval)) = (self.find_cohorts(), intervals.last()) else { return Ok(visible) };
         let end = last_interval.end.saturating_add(MAX_COUNTED_BASE_COUNT);
         for (block_index, block) in blocks.iter().enumerate() {
@@ -232,7 +232,7 @@ impl Evaluator<'_> {
                     examiner.repeat_rows.push((repeat.indels, row));
                 } else if overlaps_any(intervals, row.key.get_certain_interval()) && is_selected(&row.key) {
                     let people = examiner.select_withheld_people(&row.key, Some(&row))?;
-                    visible.has_withheld_call |= people.iter().any(|entry| self.counts_person(entry.0));
+                    people.iter().for_each(|entry| visible.withheld_people.insert(entry.0));
                     withheld_rows.extend((!people.is_empty()).then_some(WithheldRow { row_index, people }));
                 }
             }
@@ -243,17 +243,17 @@ impl Evaluator<'_> {
         Ok(visible)
     }
 
-    /// Withholds calls in the `baselines` of the variant `key`, which has no row. Returns whether a group has one.
+    /// Withholds calls in the `baselines` of the variant `key`, which has no row. Returns their people.
     pub(super) fn withhold_baselines<'b>(
         &self,
         (key, baselines): (&RowKey<'_>, &mut [VariantCounts]),
         (blocks, repeat_rows): (&'b [Block], &[(RepeatRow, Row<'b>)]),
         BaselineCursor(last_cursor): &mut BaselineCursor<'b>,
-    ) -> Result<bool, EvaluateError> {
-        let Some(cohorts) = self.find_cohorts().filter(|_| self.coverage.has_blocks()) else { return Ok(false) };
+    ) -> Result<Vec<u32>, EvaluateError> {
+        let Some(cohorts) = self.find_cohorts().filter(|_| self.coverage.has_blocks()) else { return Ok(Vec::new()) };
         let position = key.span.start;
         let Some(block) = blocks.iter().find(|block| block.interval.contains(Interval::new(position, position))) else {
-            return Ok(false);
+            return Ok(Vec::new());
         };
         let cursor = last_cursor.take().filter(|entry| entry.1 == block.interval.start && entry.2 <= position);
         let repeat_rows = repeat_rows.iter().filter(|(repeat, _)| repeat.has_all_bases);
@@ -278,7 +278,13 @@ impl Evaluator<'_> {
             }
             *baseline += counter.counts;
         }
-        Ok(people.iter().any(|entry| self.counts_person(entry.0)))
+        Ok(people.into_iter().map(|entry| entry.0).collect())
+    }
+
+    /// Returns the indexes of the groups that have one of `people`.
+    pub(super) fn list_group_indexes(&self, people: &[u32]) -> Vec<u32> {
+        let groups = (0..).zip(self.groups.unwrap_or_default());
+        groups.filter(|(_, group)| people.iter().any(|&person| group.contains(person))).map(|entry| entry.0).collect()
     }
 
     fn counts_person(&self, person: u32) -> bool {

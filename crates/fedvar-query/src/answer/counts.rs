@@ -156,6 +156,7 @@ pub(super) fn add_variant_counts(result: &mut QueryResult, variant: &VariantAnsw
     let (is_known, fields) = compute_variant_fields(totals, variant.has_hit(), has_denominator);
     result.carrier_count = Some(is_known.then_some(totals.carrier_count));
     result.allele_count = Some(is_known.then_some(totals.allele_count));
+    let is_known = is_known && !variant.reasons.contains(Reason::WithheldCalls);
     result.homozygous_count = Some(mask_count(totals.homozygous_count, is_known));
     result.hemizygous_count = Some(mask_count(totals.hemizygous_count, is_known));
     result.unknown_zygosity_carrier_count = Some(totals.unknown_zygosity_carrier_count).filter(|&count| count > 0);
@@ -188,21 +189,24 @@ pub(super) fn add_unknown_counts(result: &mut QueryResult) {
 }
 
 pub(super) fn build_group(columns: &[String], group: &GroupAnswer, has_denominator: bool) -> GroupResult {
-    let (totals, fields) = (&group.totals, group.totals.compute_people_fields().mask_frequencies(has_denominator));
+    let (totals, mask_zero) = (&group.totals, |count| mask_count(count, !group.has_withheld_calls));
+    let carrier_count = mask_zero(totals.carrier_count);
+    let fields = totals.compute_people_fields().mask_frequencies(has_denominator && carrier_count.is_some());
     let select_for_variant = |count| totals.missing_sample_count.and(Some(count));
     GroupResult {
         values: columns.iter().cloned().zip(group.values.iter().cloned()).collect(),
         sample_count: group.sample_count,
-        carrier_count: totals.carrier_count,
-        allele_count: totals.allele_count,
-        homozygous_count: select_for_variant(totals.homozygous_count),
-        hemizygous_count: select_for_variant(totals.hemizygous_count),
-        filtered_carrier_count: select_for_variant(totals.filtered_carrier_count),
+        has_withheld_calls: group.has_withheld_calls,
+        carrier_count,
+        allele_count: mask_zero(totals.allele_count),
+        homozygous_count: select_for_variant(totals.homozygous_count).map(mask_zero),
+        hemizygous_count: select_for_variant(totals.hemizygous_count).map(mask_zero),
+        filtered_carrier_count: select_for_variant(totals.filtered_carrier_count).map(mask_zero),
         called_sample_count: select_for_variant(totals.called_sample_count),
         allele_number: select_for_variant(totals.allele_number),
         unlisted_sample_count: select_for_variant(totals.unlisted_sample_count),
         missing_sample_count: totals.missing_sample_count,
-        off_target_carrier_count: fields.off_target_carrier_count,
+        off_target_carrier_count: fields.off_target_carrier_count.map(mask_zero),
         carrier_frequency: fields.carrier_frequency,
         allele_frequency: fields.allele_frequency,
         faf95: fields.compute_filtering_frequency(),

@@ -47,6 +47,8 @@ pub(crate) struct DatasetTotals {
     pub(super) unknown_quality_carrier_count: u64,
     /// By group, for regions and for `combine`, once the dataset is finished.
     pub(super) group_counts: Vec<GroupCounts>,
+    /// The groups with a withheld call in any region or entry.
+    pub(super) withheld_group_indexes: BTreeSet<u32>,
     /// By contig index, for [`crate::plan::Plan::lists_possible_intervals`]. A count can lack some carriers.
     pub(super) possible_intervals: BTreeMap<(u32, PossibleInterval), u32>,
     /// Without rows. Its sets are dropped when the dataset is finished. Variants and hot blocks need none.
@@ -103,7 +105,8 @@ impl DatasetTotals {
         }
         self.unknown_value_carrier_count = region.unknown_value_carrier_count;
         self.unknown_quality_carrier_count = region.unknown_quality_carrier_count;
-        for totals in std::mem::take(&mut region.groups) {
+        for (index, totals) in (0..).zip(std::mem::take(&mut region.groups)) {
+            self.withheld_group_indexes.extend(totals.has_withheld_call.then_some(index));
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
             if kind == QueryKind::Count {
                 (counts.carrier_count, counts.allele_count) = (totals.carrier_count, totals.allele_count);
@@ -171,6 +174,7 @@ impl DatasetTotals {
     /// Adds `length` lookups with the same `result`.
     fn add_run(&mut self, length: u32, result: &LookupResult, is_structural: bool, kind: QueryKind) {
         let (mut evidence, details) = (result.to_full_evidence(is_structural), result.details.as_deref());
+        self.withheld_group_indexes.extend(details.iter().flat_map(|details| &details.withheld_group_indexes));
         if evidence.counts.has_hit() {
             evidence.counts.carrier_count *= u64::from(length);
             evidence.counts.allele_count *= u64::from(length);

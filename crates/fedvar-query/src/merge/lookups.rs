@@ -29,7 +29,7 @@ const MAX_NAMED_DATASET_COUNT: usize = 4_000_000;
 #[serde(default)]
 pub(crate) struct VariantAnswer {
     pub decision: Decision,
-    /// Those of its evidence, also beside a hit.
+    /// Those of its evidence, also beside a hit. Only [`Reason::WithheldCalls`] is stored, after the document.
     #[serde(skip)]
     pub reasons: Reasons,
     /// There is no hit, and the filter leaves out the variant or an existing match, so its counts are unknown.
@@ -79,7 +79,8 @@ struct VariantBuilder {
     overlapping_variants: Vec<(Option<usize>, u64)>,
     /// Keyed by the lift whose assembly the variant is in, and by whether it is on the mate's contig.
     related_variants: BTreeMap<(Option<usize>, bool, Variant), RelatedTotals>,
-    groups: BTreeMap<GroupValues, VariantCounts>,
+    /// Each with [`GroupAnswer::has_withheld_calls`].
+    groups: BTreeMap<GroupValues, (VariantCounts, bool)>,
     evidence: Evidence,
     is_excluded: bool,
 }
@@ -234,9 +235,14 @@ impl VariantBuilder {
         }
         for (index, values) in merger.get_totals(dataset_index).group_values.iter().enumerate() {
             let group_counts = details.and_then(|details| details.group_counts.get(index)).copied().unwrap_or(counts);
+            let is_withheld =
+                details.is_some_and(|details| details.withheld_group_indexes.binary_search(&(index as u32)).is_ok());
             match self.groups.get_mut(values) {
-                Some(total_counts) => *total_counts += group_counts,
-                None => _ = self.groups.insert(values.clone(), group_counts),
+                Some((total_counts, has_withheld_calls)) => {
+                    *total_counts += group_counts;
+                    *has_withheld_calls |= is_withheld;
+                }
+                None => _ = self.groups.insert(values.clone(), (group_counts, is_withheld)),
             }
         }
     }
@@ -307,9 +313,16 @@ impl VariantBuilder {
             }
         }
         let mut groups = Vec::new();
-        for (values, counts) in self.groups.into_iter().filter(|(_, counts)| counts.count_samples() > 0) {
+        for (values, (counts, has_withheld_calls)) in
+            self.groups.into_iter().filter(|(_, (counts, _))| counts.count_samples() > 0)
+        {
             let totals = VariantTotals::new(&counts, 0, has_unknown_ploidy);
-            groups.push(GroupAnswer { values, sample_count: counts.count_samples() as u64, totals });
+            groups.push(GroupAnswer {
+                values,
+                sample_count: counts.count_samples() as u64,
+                totals,
+                has_withheld_calls,
+            });
         }
         let types = TypeSet::for_coverage(&query.reference, &query.alternate);
         let is_judged = has_call_quality(&plan.target.contigs[contig_index as usize].key, types);

@@ -307,16 +307,17 @@ impl<'a> Merger<'a> {
         let mut groups = BTreeMap::new();
         for dataset_index in self.list_complete_datasets().filter(|&index| self.plan.datasets[index].adds_counts) {
             let totals = self.get_totals(dataset_index);
-            for (values, counts) in totals.group_values.iter().zip(&totals.group_counts) {
+            for (index, (values, counts)) in (0..).zip(totals.group_values.iter().zip(&totals.group_counts)) {
                 let group = groups
                     .entry(values)
                     .or_insert_with(|| GroupAnswer { values: values.clone(), ..Default::default() });
                 group.sample_count += counts.sample_count;
+                group.has_withheld_calls |= totals.withheld_group_indexes.contains(&index);
                 group.totals.carrier_count += counts.carrier_count;
                 group.totals.allele_count += counts.allele_count;
             }
         }
-        groups.into_values().filter(|group| group.sample_count > 0).collect()
+        groups.into_values().filter(|group| group.sample_count > 0 || group.has_withheld_calls).collect()
     }
 
     /// Returns the carriers whom only unknown values keep out of `people`, for regions or for `combine`.

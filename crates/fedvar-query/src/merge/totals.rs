@@ -76,6 +76,9 @@ pub(crate) struct GroupAnswer {
     pub sample_count: u64,
     /// Unless the target is one variant, only the carriers and the alleles are set.
     pub totals: VariantTotals,
+    /// It is stored after the document.
+    #[serde(skip)]
+    pub has_withheld_calls: bool,
 }
 
 /// Adds the counts of datasets, which hold different people and must arrive grouped by site.

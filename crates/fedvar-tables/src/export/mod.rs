@@ -155,8 +155,9 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
 }
 
 fn format_group(group: &GroupResult) -> String {
-    let GroupResult { carrier_count, allele_count, sample_count, .. } = group;
-    let values = group.format_values();
+    let [carrier_count, allele_count] = [group.carrier_count, group.allele_count]
+        .map(|count| count.map_or("unknown".into(), |count| count.to_string()));
+    let (values, sample_count) = (group.format_values(), group.sample_count);
     format!("{values} (carrier_count {carrier_count}, allele_count {allele_count}, sample_count {sample_count})")
 }
 

@@ -55,7 +55,7 @@ async fn entries_times_groups_are_limited() {
 
     let document = test.run_query(build_grouped_list(1..=2500, &["a", "b"])).await.unwrap();
     let groups = document.result.unwrap().variants.unwrap().swap_remove(99).result.unwrap().groups.unwrap();
-    assert_eq!((groups.len(), groups.iter().map(|group| group.carrier_count).sum()), (100, 50));
+    assert_eq!((groups.len(), groups.iter().map(|group| group.carrier_count).sum()), (100, Some(50)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -68,7 +68,7 @@ async fn groups_times_people_are_limited() {
     assert_eq!(groups.len(), 2500);
     for group in groups {
         let digit: u64 = group.values["a"].as_ref().unwrap().parse().unwrap();
-        assert_eq!((group.sample_count, group.carrier_count), (10, digit % 2 * 10));
+        assert_eq!((group.sample_count, group.carrier_count), (10, Some(digit % 2 * 10)));
     }
     request["group_by"] = json!(["a", "b", "c"]);
     let (status, document) = test.get_admin_session(0).send_request(SUBMIT_ROUTE, request).await;

@@ -89,7 +89,9 @@ fn check_groups(
     let mut groups = result.groups.clone().context("groups is missing")?;
     for (values, oracle) in oracle.get_groups() {
         let index = groups.iter().position(|group| group.values.values().map(Option::as_deref).eq(values.map(Some)));
-        let group = index.map(|index| groups.swap_remove(index)).unwrap_or_default();
+        let group = index.map(|index| groups.swap_remove(index));
+        let group =
+            group.unwrap_or(GroupResult { carrier_count: Some(0), allele_count: Some(0), ..GroupResult::default() });
         check_group(oracle, &group).with_context(|| format!("group {values:?}"))?;
     }
     check_equal("the list of unknown groups", &groups, &Vec::new())
@@ -97,16 +99,16 @@ fn check_groups(
 
 fn check_variant_group(group: &GroupResult, expected: Counts) -> Result<()> {
     check_field!(group.sample_count, expected.count_samples());
-    check_field!(group.carrier_count, expected.carrier_count);
-    check_field!(group.allele_count, expected.allele_count);
-    check_field!(group.homozygous_count.unwrap_or(0), expected.homozygous_count);
-    check_field!(group.hemizygous_count.unwrap_or(0), expected.hemizygous_count);
-    check_field!(group.filtered_carrier_count.unwrap_or(0), expected.filtered_carrier_count);
+    check_field!(group.carrier_count, Some(expected.carrier_count));
+    check_field!(group.allele_count, Some(expected.allele_count));
+    check_field!(group.homozygous_count.unwrap_or(Some(0)), Some(expected.homozygous_count));
+    check_field!(group.hemizygous_count.unwrap_or(Some(0)), Some(expected.hemizygous_count));
+    check_field!(group.filtered_carrier_count.unwrap_or(Some(0)), Some(expected.filtered_carrier_count));
     check_field!(group.called_sample_count.unwrap_or(0), expected.called_sample_count);
     check_field!(group.allele_number.unwrap_or(0), expected.allele_number);
     check_field!(group.unlisted_sample_count.unwrap_or(0), expected.unlisted_sample_count);
     check_field!(group.missing_sample_count.unwrap_or(0), expected.missing_sample_count);
-    check_field!(group.off_target_carrier_count.unwrap_or(0), expected.off_target_carrier_count);
+    check_field!(group.off_target_carrier_count.unwrap_or(Some(0)), Some(expected.off_target_carrier_count));
     Ok(())
 }
 
@@ -190,7 +192,9 @@ fn check_burden(
         Ok(expected.carriers)
     };
     check_groups(oracle, result, |oracle, group| {
-        check_counts(oracle, [group.sample_count, group.carrier_count, group.allele_count]).map(drop)
+        let (carrier_count, allele_count) =
+            group.carrier_count.zip(group.allele_count).context("calls are withheld")?;
+        check_counts(oracle, [group.sample_count, carrier_count, allele_count]).map(drop)
     })?;
     let counts = result.carrier_count.flatten().zip(result.allele_count.flatten());
     let (carrier_count, allele_count) = counts.context("carrier_count or allele_count is missing")?;

@@ -131,7 +131,11 @@ fn list_dataset_notes(result: &QueryResult) -> Vec<SummaryLine> {
     let lists: [(_, &[String], _); 6] = [
         (uncovered_title, result.uncovered_datasets.as_deref().unwrap_or_default(), result.uncovered_dataset_count),
         ("Partly covered by", &result.partly_covered_datasets, result.partly_covered_dataset_count),
-        ("Uncounted hit in", result.uncounted_datasets.as_deref().unwrap_or_default(), result.uncounted_dataset_count),
+        (
+            "Not fully counted in",
+            result.uncounted_datasets.as_deref().unwrap_or_default(),
+            result.uncounted_dataset_count,
+        ),
         ("Outdated or unverified", &result.unverified_datasets, result.unverified_dataset_count),
         ("Lifted for", &result.lifted_datasets, result.lifted_dataset_count),
         ("Not consulted", &[], result.unconsulted_dataset_count.filter(|_| result.unconsulted_datasets.is_none())),
@@ -209,12 +213,21 @@ fn list_site_cells(site: &SiteResult, selects_people: bool) -> Vec<String> {
     ]
 }
 
+fn format_group_carriers(group: &GroupResult) -> String {
+    match (group.carrier_count, group.has_withheld_calls) {
+        (None, true) => "withheld".into(),
+        (Some(count), true) => format!("at least {count}"),
+        (count, false) => format_count(count),
+    }
+}
+
 fn list_group_cells(group: &GroupResult) -> Vec<String> {
-    let counts = [group.carrier_count, group.sample_count, group.allele_count].map(|count| count.to_string());
+    let counts = [format_group_carriers(group), group.sample_count.to_string(), format_count(group.allele_count)];
     // Only one variant has an allele frequency.
-    let carrier_share = (group.sample_count > 0).then(|| group.carrier_count as f64 / group.sample_count as f64);
+    let carrier_share =
+        group.carrier_count.filter(|_| group.sample_count > 0).map(|count| count as f64 / group.sample_count as f64);
     let frequency = format_frequency(group.allele_frequency.unwrap_or(carrier_share));
-    let homozygous_count = group.homozygous_count.map(|count| count.to_string());
+    let homozygous_count = group.homozygous_count.map(format_count);
     [group.format_values()].into_iter().chain(counts).chain([frequency]).chain(homozygous_count).collect()
 }
 
@@ -232,8 +245,8 @@ fn list_variant_cells(entry: &VariantResult, column_count: usize) -> Vec<String>
     let mut notes: Vec<_> = result.verdict_reasons.iter().map(|reason| reason.name().to_owned()).collect();
     notes.extend(result.related_variants.iter().flatten().map(|related| format!("related: {related}")));
     notes.extend(list_dataset_notes(result).iter().map(|(name, ids)| format!("{} {ids}", name.to_lowercase())));
-    for group in result.groups.iter().flatten().filter(|group| group.carrier_count > 0) {
-        notes.push(format!("{}: {} of {}", group.format_values(), group.carrier_count, group.sample_count));
+    for group in result.groups.iter().flatten().filter(|group| group.carrier_count != Some(0)) {
+        notes.push(format!("{}: {} of {}", group.format_values(), format_group_carriers(group), group.sample_count));
     }
     let cells = [
         entry.input.clone(),
