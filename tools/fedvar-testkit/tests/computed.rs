@@ -54,7 +54,7 @@ fn reduce_class(class: CallClass) -> ReducedClass {
     (class.stratum, class.callability, genotypes)
 }
 
-/// The first contig of a summary.
+/// One contig of a summary.
 struct SummaryContig {
     object: Arc<dyn Object>,
     contig: PagedContig,
@@ -62,11 +62,15 @@ struct SummaryContig {
 
 impl SummaryContig {
     fn open(source: &dyn ObjectSource, path: &str) -> Self {
+        Self::open_contig(source, path, "1")
+    }
+
+    fn open_contig(source: &dyn ObjectSource, path: &str, contig_name: &str) -> Self {
         let object = source.open_object(path).unwrap();
         let size = object.get_size();
         let head_range = PagedSummary::locate_head(&read_range(&*object, size - TRAILER_SIZE as u64..size), size);
         let mut head = PagedSummary::parse(&read_range(&*object, head_range.unwrap()), size).unwrap();
-        Self { object, contig: head.contigs.remove(&ContigKey::new("1")).unwrap() }
+        Self { object, contig: head.contigs.remove(&ContigKey::new(contig_name)).unwrap() }
     }
 
     fn read_page(&self, page: &Page) -> Vec<u8> {
@@ -187,6 +191,36 @@ fn computed_files_agree_with_summarize_and_the_oracle() {
             assert_eq!(actual, expected);
         }
     }
+}
+
+#[test]
+fn computed_summary_has_no_missing_calls_after_the_last_period() {
+    let options = ModelOptions {
+        profile: Profile::Full,
+        scale: 0.002,
+        site_count: 4,
+        people_per_site: Some(200),
+        ..Default::default()
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let federation = generate_federation(&options, directory.path(), &ProgressBar::hidden()).unwrap();
+    let (model, mut period_counts) = (Model::new(options).unwrap(), BTreeSet::new());
+    for (site, contig) in federation.sites.iter().cartesian_product(&model.contigs) {
+        let source = ComputedSource::open(&directory.path().join(&site.directory)).unwrap();
+        let summary = SummaryContig::open_contig(&source, "summary/00000001.fvs", &contig.name);
+        let end = contig.last_locus_position;
+        let (last_period, later_bases) = (Interval::new(end - 1000, end), Interval::new(end + 1, end + 64));
+        let pages = summary.contig.index.list_pages(Section::Counts, last_period);
+        let blocks =
+            pages.map(|page| Block::new(page.interval, Detail::Counts, summary.read_page(&page).into())).collect_vec();
+        let mut intervals = Block::list_track_intervals(&blocks).unwrap();
+        // An indel that starts in the last period can have missing calls after it.
+        let rows = summary.list_rows(Selection::overlapping(later_bases));
+        intervals.retain(|interval| interval.overlaps(later_bases) && (rows.is_empty() || interval.start > end));
+        assert_eq!(intervals, [], "{} of {}", contig.name, site.directory.display());
+        period_counts.insert(end / contig.period);
+    }
+    assert!(period_counts.contains(&1) && period_counts.len() > 1, "{period_counts:?}");
 }
 
 /// Writes an indexed VCF of `records`, each of which is a span and the columns from REF on.

@@ -258,12 +258,7 @@ impl<'a> Workload<'a> {
     fn draw_uniform_position(&mut self) -> (&'a Contig, u64) {
         let contigs = &self.model.contigs;
         let contig = &contigs[self.random.draw_weighted_index(contigs.iter().map(|contig| contig.length as f64))];
-        let (position, margin) = (self.random.draw_between(1, contig.length), fedvar_evaluate::MAX_COUNTED_BASE_COUNT);
-        // After the last period, a computed summary has the missing calls of one more, and the files do not.
-        let is_inconsistent = self.model.pool.is_some()
-            && position.abs_diff(contig.last_locus_position) <= margin
-            && position + 3 * margin <= contig.length;
-        (contig, if is_inconsistent { position + 3 * margin } else { position })
+        (contig, self.random.draw_between(1, contig.length))
     }
 
     /// Returns a region of 1 to 100 kb that contains `position`.

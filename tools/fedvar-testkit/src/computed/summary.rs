@@ -1,9 +1,9 @@
 //! A computed dataset summary.
 //!
 //! Each contig is five runs of pages, as the writer makes them. It has a first part, and then repeats a second one, so
-//! the runs of any contig are prefixes of those of the longest. Its RegionCounts pages follow those runs.
+//! the runs of any contig are prefixes of those of the longest, but for their last pages. Its RegionCounts pages follow those runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -25,6 +25,8 @@ pub(crate) struct SummaryTemplate {
     strata: Arc<Strata>,
     /// The part that starts each contig, and the one that is repeated.
     parts: [EncodedPart; 2],
+    /// For each of `parts`, the pages that differ at the end of a contig, by the index of their run and their start.
+    last_pages: [BTreeMap<(usize, u64), Bytes>; 2],
     /// By contig, the ascending distances from the second part to its repetitions. A last page extends to the next one.
     shifts: BTreeMap<ContigKey, Vec<u64>>,
     /// For each checkpoint of the longest contig, the sizes and checksums of its vectors, which never repeat.
@@ -48,7 +50,15 @@ impl SummaryTemplate {
         description: Bytes,
     ) -> Self {
         let region_counts = RegionCountsTemplate::new(&strata, &parts, &shifts);
-        let mut template = Self { strata, parts, shifts, dosage_pages: Vec::new(), region_counts, description };
+        let mut template = Self {
+            strata,
+            parts,
+            last_pages: Default::default(),
+            shifts,
+            dosage_pages: Vec::new(),
+            region_counts,
+            description,
+        };
         let has_failing_rows = (template.parts.iter().flat_map(|part| &part.checkpoints))
             .any(|checkpoint| checkpoint.dosages[0] != checkpoint.dosages[1]);
         for part_index in 0..template.count_parts() {
@@ -63,6 +73,25 @@ impl SummaryTemplate {
         template
     }
 
+    /// A page also has the tracks of the bases after it, and no part follows at the end of a contig.
+    /// `encode_last_part` returns the part at an index into `parts` without those tracks.
+    pub fn encode_last_pages<E>(
+        &mut self,
+        encode_last_part: impl Fn(usize) -> Result<EncodedPart, E>,
+    ) -> Result<(), E> {
+        for index in BTreeSet::from_iter(self.shifts.values().map(|shifts| shifts.len().min(1))) {
+            let runs = [&self.parts[index], &encode_last_part(index)?].map(list_stored_pages);
+            for (run_index, (pages, last_pages)) in runs[0].iter().zip(&runs[1]).enumerate() {
+                let [starts, last_starts] = [pages, last_pages].map(|pages| pages.iter().map(|page| page.start));
+                assert!(starts.eq(last_starts), "the pages of a contig's last part start elsewhere");
+                for (_, page) in pages.iter().zip(last_pages).filter(|(page, other)| page.content != other.content) {
+                    self.last_pages[index].insert((run_index, page.start), page.content.clone());
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the number of parts of the longest contig.
     fn count_parts(&self) -> usize {
         1 + self.shifts.values().map(Vec::len).max().unwrap_or(0)
@@ -70,6 +99,15 @@ impl SummaryTemplate {
 
     fn get_part(&self, part_index: usize) -> &EncodedPart {
         &self.parts[part_index.min(1)]
+    }
+
+    fn read_page(&self, page: &RunPage) -> Bytes {
+        match page.content {
+            PageContent::Stored(ref content) => content.clone(),
+            PageContent::Dosages(position) => {
+                self.encode_dosages(position, usize::from(page.section == Section::PassingDosages)).into()
+            }
+        }
     }
 
     /// `vector_index` is 1 for `pass_only`.
@@ -192,7 +230,7 @@ struct Segment {
 enum SegmentContent {
     /// The prefix of one run that belongs to one contig.
     Run { run_index: usize, page_count: usize },
-    /// The RegionCounts pages of one part.
+    /// The RegionCounts pages of one part, or one of the last pages of a run.
     Stored(Bytes),
 }
 
@@ -245,9 +283,17 @@ impl ComputedSummary {
         let occupied_intervals = template.parts.each_ref().map(EncodedPart::list_occupied_intervals);
         for (key, shifts) in &template.shifts {
             let (shifts, mut contig) = ([&[0], &shifts[..]].concat(), PagedContig::new(template.strata.clone()));
-            let index = &mut contig.index;
+            let (index, last_pages) = (&mut contig.index, &template.last_pages[usize::from(shifts.len() > 1)]);
             for (run_index, run) in runs.iter().enumerate() {
+                let find_last_content = |page: &RunPage| {
+                    let is_last = page.part_index + 1 == shifts.len() && matches!(page.content, PageContent::Stored(_));
+                    last_pages.get(&(run_index, page.start)).filter(|_| is_last)
+                };
                 let pages = run.select_pages(shifts.len());
+                let first_index = pages.partition_point(|page| page.part_index + 1 < shifts.len());
+                let shared_count =
+                    pages[first_index..].iter().take_while(|page| find_last_content(page).is_none()).count();
+                let (pages, own_pages) = pages.split_at(first_index + shared_count);
                 for page in pages {
                     index.push_page(
                         page.section,
@@ -257,6 +303,13 @@ impl ComputedSummary {
                 }
                 segments.push(Segment { offset, content: SegmentContent::Run { run_index, page_count: pages.len() } });
                 offset += pages.last().map_or(0, |page| page.location.range.end);
+                for page in own_pages {
+                    let content = find_last_content(page).cloned().unwrap_or_else(|| template.read_page(page));
+                    let location = PageLocation::new(offset, &content);
+                    index.push_page(page.section, page.start + shifts[page.part_index], &location);
+                    segments.push(Segment { offset, content: SegmentContent::Stored(content) });
+                    offset = location.range.end;
+                }
             }
             for content in template.region_counts.index_pages(&shifts, offset, index) {
                 let size = content.len() as u64;
@@ -288,13 +341,12 @@ impl ComputedSummary {
         let pages = &pages[pages.partition_point(|page| page.location.range.end <= offset)..];
         offset -= pages[0].location.range.start;
         for page in pages {
+            if output.is_empty() {
+                return;
+            }
             match &page.content {
-                _ if output.is_empty() => return,
                 PageContent::Stored(content) => copy_part(content, &mut offset, output),
-                &PageContent::Dosages(position) => {
-                    let vector_index = usize::from(page.section == Section::PassingDosages);
-                    copy_part(&self.template.encode_dosages(position, vector_index), &mut offset, output);
-                }
+                PageContent::Dosages(_) => copy_part(&self.template.read_page(page), &mut offset, output),
             }
         }
     }

@@ -74,12 +74,13 @@ fn sort_variants(locus: &Locus) -> Vec<(Variant, u8)> {
 }
 
 /// Encodes `interval` of the first contig. `file` has the columns of every file of `dataset`.
+/// With `is_last`, no locus follows `interval`.
 pub(super) fn encode_part(
     model: &Model,
     dataset: &Dataset,
     strata: &Strata,
     file: &FileColumns,
-    interval: Interval,
+    (interval, is_last): (Interval, bool),
 ) -> Result<EncodedPart, EvaluateError> {
     let loci = model.get_loci(0);
     let build_record = |locus: Locus| {
@@ -88,9 +89,8 @@ pub(super) fn encode_part(
             sort_variants(&locus).into_iter().map(|(variant, code)| (locus.find_certain_end(&variant), variant, code));
         model.build_record(&locus, dataset, &mut record).then(|| (record, Vec::from_iter(variants)))
     };
-    let loci = loci
-        .iter_spanning(interval.start)
-        .chain(loci.iter_within(interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT)));
+    let margin = if is_last { 0 } else { fedvar_evaluate::MAX_COUNTED_BASE_COUNT };
+    let loci = loci.iter_spanning(interval.start).chain(loci.iter_within(interval.extend_right(margin)));
     let records = Vec::from_iter(loci.filter_map(build_record));
     let lines = records.iter().flat_map(|(record, variants)| {
         let variants = variants.iter().filter(|&&(certain_end, ..)| certain_end >= interval.start);

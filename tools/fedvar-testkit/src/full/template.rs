@@ -165,11 +165,14 @@ fn build_summary(
     let numbering = SampleNumbering::Consecutive { first_number: 0 };
     let file = FileColumns::new(numbering, dataset.sample_count(), profile, &strata);
     // Only the second period has rows that span into it, as all later ones do.
-    let encode_period = |start, end| encode_part(model, dataset, &strata, &file, Interval::new(start, end));
-    let parts = [encode_period(0, PERIOD)?, encode_period(PERIOD + 1, 2 * PERIOD)?];
+    let periods = [Interval::new(0, PERIOD), Interval::new(PERIOD + 1, 2 * PERIOD)];
+    let encode_period = |index: usize, is_last| encode_part(model, dataset, &strata, &file, (periods[index], is_last));
+    let parts = [encode_period(0, false)?, encode_period(1, false)?];
     let list_shifts = |contig: &Contig| (0..contig.last_locus_position - PERIOD).step_by(PERIOD as usize).collect();
     let shifts = model.contigs.iter().map(|contig| (ContigKey::new(&contig.name), list_shifts(contig))).collect();
-    Ok(SummaryTemplate::new(strata, parts, shifts, description))
+    let mut summary = SummaryTemplate::new(strata.clone(), parts, shifts, description);
+    summary.encode_last_pages(|index| encode_period(index, true))?;
+    Ok(summary)
 }
 
 fn list_files(model: &Model, dataset: &Dataset) -> Vec<TemplateFile> {
