@@ -90,7 +90,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [calls-124-miss-in-a-run](calls-124-miss-in-a-run.md): A miss inside one person's long run of SNVs is inconclusive
 - [calls-125-uncounted-alignments](calls-125-uncounted-alignments.md): A miss in a variable repeat still took seconds
 - [calls-126-haploid-copy-number](calls-126-haploid-copy-number.md): A one-copy deletion of gCNV was biallelic
-- [calls-127-two-lines-of-one-variant](calls-127-two-lines-of-one-variant.md): Two lines of one variant are one allele (open in part)
+- [calls-127-two-lines-of-one-variant](calls-127-two-lines-of-one-variant.md): Two lines of one variant are one allele
 - [calls-128-lost-data-age](calls-128-lost-data-age.md): A stale site was missing from `stale_sites`
 - [calls-129-indel-across-the-boundary-of-y](calls-129-indel-across-the-boundary-of-y.md): An indel across the end of PAR1 on Y was absent
 - [calls-130-witness-off-target](calls-130-witness-off-target.md): A deletion was absent although nobody whose call set covers it was called

@@ -162,6 +162,18 @@ def test_line_without_an_alternate_is_no_witness_of_another_base(federation):
         assert [results[index]["called_sample_count"] for index in (0, 2, 3)] == [0, 0, 1], source
 
 
+def test_pseudoautosomal_call_without_copies_is_homozygous(federation):
+    register_reference(federation, {"chrX": "A" * 156_040_895})
+    positions = (1_000_000, 5_000_000)
+    records = [f"chrX {start} . A <DEL> . PASS END={start + 4000} GT:CN 1:0 0:2" for start in positions]
+    header_lines = ['##INFO=<ID=END,Number=1,Type=Integer,Description="">']
+    for source in list_sources(federation, [federation.write_vcf("segments", "A B", records, header_lines)]):
+        assert register_source(federation, source).returncode == 0
+        entries = federation.get_result(variants=[f"chrX:{start}:A:<DEL>" for start in positions])["variants"]
+        assert [(entry["homozygous_count"], entry["allele_count"]) for entry in entries] == [(1, 2), (0, 1)], source
+    (federation.directory / "reference.fa").unlink()
+
+
 def test_pseudoautosomal_call_needs_the_diploid_depth(federation):
     register_reference(federation, {"chrX": "A" * 156_040_895, "chrY": "A" * 100_000})
     loci = [("chrX", 50_000), ("chrX", 5_000_000), ("chrX", 155_800_000), ("chrY", 60_000)]

@@ -1,8 +1,7 @@
 """`min_dosage` together with `people` and with half calls."""
 
-import pytest
-from support.known_bugs import check_promise
 from support.simple_gene import HEADER_LINES, create_snv, format_record, get_verdict, list_people, register_gene
+from support.sources import write_sources
 
 TWO_ALLELES = {"gene": "GENE1", "feature": "cds", "min_dosage": 2}
 
@@ -73,28 +72,37 @@ def test_copy_number_gives_the_ploidy_of_a_haploid_call_on_x(federation):
         assert federation.get_result(region="chrX:6000-7000", min_dosage=2)["carrier_count"] == 2
 
 
-def count_hemizygous_male(federation, alternate):
-    record = format_record((5000, "N", alternate), "1:3 0/0:2", keys="GT:CN", info="END=9000", contig="chrX")
+def test_male_repeat_expansion_on_x_is_hemizygous(federation):
+    record = format_record((5000, "N", "<CNV:TR>"), "1:3 0/0:2", keys="GT:CN", info="END=9000", contig="chrX")
     federation.write_table("sheet.tsv", "sample sex", "P0 male", "P1 female")
     name = federation.write_vcf("segments", list_people(2), [record], HEADER_LINES)
-    federation.add_dataset(name, "--samples=sheet.tsv", "--sex-column=sex")
-    return federation.get_result(variant=f"chrX:5000:N:{alternate}")["hemizygous_count"]
+    for options in ([], ["--samples=sheet.tsv", "--sex-column=sex"]):
+        federation.add_dataset(name, "--replace", *options)
+        assert federation.get_result(variant="chrX:5000:N:<CNV:TR>")["hemizygous_count"] == 1
 
 
-def test_male_repeat_expansion_on_x_is_hemizygous(federation):
-    assert count_hemizygous_male(federation, "<CNV:TR>") == 1
-
-
-@pytest.mark.known_bug("calls-126", "the decoder widens the call without the sex, and `sex_column` does not undo that")
-def test_male_triplication_on_x_is_hemizygous(federation):
-    hemizygous_count = count_hemizygous_male(federation, "<DUP>")
-    check_promise(hemizygous_count == 1, hemizygous_count)
-
-
-@pytest.mark.known_bug("calls-127", "two lines that normalize to one variant are one allele, also on one haplotype")
-def test_two_deletions_of_one_unit_may_be_a_deletion_of_two(federation):
-    register_gene(federation, replacements=[(5000, "T" + "CAG" * 6 + "T")])
-    records = [format_record(variant, "0|1:1", keys="GT:PS") for variant in ((5000, "TCAG", "T"), (5009, "GCAG", "G"))]
-    federation.add_dataset(federation.write_vcf("person", "P", records))
-    verdict = get_verdict(federation, variant="chr1:5000:TCAGCAG:T")
-    check_promise(verdict != "absent", verdict)
+def test_sex_decides_the_ploidy_that_a_copy_number_leaves_open(federation):
+    """P0 and P1 are male. Without the sexes, a gain to CN 3 is heterozygous, and CN 0 is hemizygous."""
+    calls_by_position = {3_000_000: "2:3 0:1 0:2 0:2", 3_010_000: "0:1 0:1 2:3 0:2", 3_020_000: "0:1 0:1 1:0 0:2"}
+    records = [
+        format_record((position, "N", "<DEL>,<DUP>"), calls, keys="GT:CN", info=f"END={position + 4000}", contig="chrX")
+        for position, calls in calls_by_position.items()
+    ]
+    federation.write_table("sheet.tsv", "sample sex", "P0 male", "P1 male", "P2 female", "P3 female")
+    names = ("allele_count", "homozygous_count", "hemizygous_count", "allele_number")
+    # Each has the counts of `names` for the carried ALT, and the alleles of the people who meet `min_dosage` 2.
+    expected_by_options = {
+        ("--samples=sheet.tsv", "--sex-column=sex"): [[1, 0, 1, 6, 1], [1, 0, 0, 6, 0], [2, 1, 0, 6, 2]],
+        (): [[1, 0, 0, 7, 0], [1, 0, 0, 6, 0], [1, 0, 1, 5, 1]],
+    }
+    for source in write_sources(federation, [federation.write_vcf("segments", list_people(4), records, HEADER_LINES)]):
+        for options, expected_counts in expected_by_options.items():
+            federation.add_dataset(*source, "--replace", *(options or ["--samples=none"]))
+            for position, expected in zip(calls_by_position, expected_counts, strict=True):
+                region = f"chrX:{position + 1000}-{position + 2000}"
+                [row] = federation.get_result(kind="records", region=region)["records"]
+                biallelic_count = federation.get_result(region=region, min_dosage=2)["allele_count"]
+                assert [*(row[name] for name in names), biallelic_count] == expected, (source, options, position)
+                assert federation.get_result(region=region)["allele_count"] == expected[0]
+                result = federation.get_result(variant=f"chrX:{position}:N:{row['alt']}")
+                assert [result[name] for name in names] == expected[:-1]

@@ -48,10 +48,9 @@ impl Genotype {
         self.copy_count > 0 && self.copy_count >= self.called_count && !self.is_exclusive
     }
 
-    /// Returns the call of a person with `ploidy`. Callers write `1/1` for one copy, and `0/0` for none. A carrier
-    /// stays one whatever their ploidy.
+    /// Callers write `1/1` for one copy, and `0/0` for none. A carrier stays one whatever their `ploidy`.
     #[inline(always)]
-    pub(crate) fn apply_ploidy(self, ploidy: Option<u8>) -> Self {
+    fn apply_ploidy(self, ploidy: Option<u8>) -> Self {
         let max_count = match ploidy {
             Some(ploidy @ 0..2) => ploidy.max((self.copy_count > 0).into()),
             _ => u8::MAX,
@@ -339,6 +338,23 @@ impl Call {
             quality: self.get_quality(pass_only).unwrap_or_default(),
             haplotype_index: self.get_haplotype_index(),
         })
+    }
+
+    /// Does [`Self::get_genotype`] for a person with `ploidy`. An unlisted person has the default.
+    #[inline(always)]
+    pub(crate) fn get_genotype_for_ploidy(&self, pass_only: bool, ploidy: Option<u8>) -> Genotype {
+        let mut genotype = self.get_genotype(pass_only).unwrap_or_default();
+        for fact in self.iter_facts(pass_only).take_while(|_| ploidy.is_some()) {
+            match (fact, ploidy) {
+                (LineFact::WidenedCarrier, Some(1)) => genotype.is_exclusive = true,
+                (LineFact::NoCopies, Some(2)) => {
+                    genotype.copy_count = genotype.copy_count.max(2 * u8::from(genotype.is_exclusive));
+                    genotype.called_count = genotype.called_count.max(2);
+                }
+                _ => {}
+            }
+        }
+        genotype.apply_ploidy(ploidy)
     }
 
     #[inline]

@@ -86,7 +86,7 @@ impl VariantCounts {
     ) {
         let add = |field: &mut i32, factor: u8| *field = field.wrapping_add(person_count.wrapping_mul(factor.into()));
         let (listed_genotype, is_listed) = (call.get_genotype(pass_only), call.get_genotype(false).is_some());
-        let genotype = listed_genotype.unwrap_or_default().apply_ploidy(coverage.ploidy);
+        let genotype = call.get_genotype_for_ploidy(pass_only, coverage.ploidy);
         // A reference call of the base must not stand for a call that `pass_only` leaves out.
         let is_filtered = pass_only && is_listed && (listed_genotype.is_none() || call.is_filtered_carrier());
         let (reference_ploidy, is_base_missing) = match callability.select_call(coverage.block_kinds) {

@@ -53,7 +53,8 @@ pub use block::{
     Totals,
 };
 pub use build::{
-    BlockBuilder, BlockOptions, CallSpans, CalledSpan, FileColumns, Line, SampleNumbering, sort_by_integer,
+    BlockBuilder, BlockOptions, CallSpans, CalledSpan, FileColumns, Line, RepeatedLines, SampleNumbering,
+    sort_by_integer,
 };
 pub use call::{Call, CallClass, Genotype, SitesOnlyEvidence};
 pub use callability::Callability;

@@ -22,6 +22,10 @@ pub enum LineFact {
     PhaseSet(u32),
     /// A homozygous call on X or Y has [`CallQuality::Low`] only by its depth, and this quality if the person is haploid.
     HaploidQuality(CallQuality),
+    /// A carrier's haploid call on X became heterozygous by its CN. It is hemizygous if the person has one X.
+    WidenedCarrier,
+    /// A haploid call on X has CN 0. It stands for both copies if the person has two.
+    NoCopies,
 }
 
 impl LineFact {
@@ -82,6 +86,8 @@ impl LineFacts {
                 }
                 LineFact::WithdrawnEvidence => write_code(3),
                 LineFact::HaploidQuality(quality) => write_code(5 + u8::from(quality == CallQuality::High)),
+                LineFact::WidenedCarrier => write_code(7),
+                LineFact::NoCopies => write_code(8),
                 LineFact::PhaseSet(phase_set) => {
                     write_code(4);
                     write_varint(phase_set.into(), output);
@@ -108,6 +114,8 @@ impl LineFacts {
                 4 => LineFact::PhaseSet(read_varint_u32(input)?),
                 5 => LineFact::HaploidQuality(CallQuality::Unknown),
                 6 => LineFact::HaploidQuality(CallQuality::High),
+                7 => LineFact::WidenedCarrier,
+                8 => LineFact::NoCopies,
                 _ => return None,
             };
             Some((fact, code & 1 == 1))

@@ -2,7 +2,7 @@
 
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, CallFilter, CallSpans, ClassMembers, Detail, EvaluateError, FileColumns,
-    Genotype, Line, LineFact, RowKey, SitesOnlyEvidence, Strata,
+    Genotype, Line, LineFact, RepeatedLines, RowKey, SitesOnlyEvidence, Strata,
 };
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
@@ -33,12 +33,15 @@ impl<'a> FileRecords<'a> {
 /// The lines and the spans of several files, ready to be merged for any interval.
 pub struct SortedLines<'a> {
     lines: Vec<RecordLine<'a>>,
+    /// Sorted by variant.
+    repeated_lines: Vec<RepeatedLines<'a>>,
     spans: CallSpans,
 }
 
 impl<'a> SortedLines<'a> {
     pub fn new(files: impl IntoIterator<Item = FileRecords<'a>>, call_filter: CallFilter) -> Self {
         let (mut lines, mut spans, mut is_sorted) = (Vec::<RecordLine<'a>>::new(), CallSpans::new(call_filter), true);
+        let (mut indels, mut repeated_lines) = (Vec::new(), Vec::new());
         for (file_number, file) in (0..).zip(files) {
             let file_start = lines.len();
             for called in file.records.iter_spans() {
@@ -56,12 +59,21 @@ impl<'a> SortedLines<'a> {
                     index -= 1;
                 }
                 lines.insert(index, line);
+                indels.extend(RepeatedLines::can_repeat(&line.key()).then_some(line));
             });
+            indels.sort_by_key(RecordLine::variant);
+            for lines in
+                indels.chunk_by(|left, right| left.variant() == right.variant()).filter(|lines| lines.len() > 1)
+            {
+                RepeatedLines::append_rows(file.file, lines, &mut repeated_lines).expect("a record has all its sets");
+            }
+            indels.clear();
         }
+        repeated_lines.sort_by(|left, right| left.variant.cmp(&right.variant));
         if !is_sorted {
             lines.sort_by_key(RecordLine::variant);
         }
-        Self { lines, spans }
+        Self { lines, repeated_lines, spans }
     }
 
     /// Does [`CallSpans::find_long_repeats`].
@@ -79,11 +91,26 @@ impl<'a> SortedLines<'a> {
         let lines = &self.lines[..self.lines.partition_point(|line| line.variant().position <= interval.end)];
         let lines =
             &lines[lines.iter().take_while(|line| line.key().get_certain_interval().end < interval.start).count()..];
+        let repeated_rows = self.repeated_lines.chunk_by(|left, right| left.variant == right.variant);
+        let mut repeated_rows = repeated_rows.filter(|rows| rows[0].variant.span().overlaps(interval)).peekable();
+        // A row with the key of `next_variant` stays open for the lines of that variant.
+        let mut push_repeated_rows = |next_variant: Option<&Variant>, builder: &mut BlockBuilder<'_>| {
+            while let Some(rows) =
+                repeated_rows.next_if(|rows| next_variant.is_none_or(|next| rows[0].variant <= *next))
+            {
+                rows.iter().for_each(|row| row.add_calls(builder));
+                if next_variant != Some(&rows[0].variant) {
+                    builder.end_row(rows[0].get_key());
+                }
+            }
+        };
         for lines in lines.chunk_by(|left, right| left.variant() == right.variant()) {
             if lines[0].key().get_certain_interval().end >= interval.start {
+                push_repeated_rows(Some(lines[0].variant()), builder);
                 builder.push_row(lines).expect("a record has all its sets");
             }
         }
+        push_repeated_rows(None, builder);
     }
 
     /// Returns the blocks of `interval`. They are exact if every record was decoded that overlaps it or the next

@@ -7,6 +7,7 @@ mod encoder;
 mod line;
 mod queue;
 mod radix_sort;
+mod repeated_lines;
 mod repeats;
 mod spans;
 
@@ -20,6 +21,7 @@ use self::line::StratumColumns;
 pub use self::line::{FileColumns, Line, SampleNumbering};
 use self::queue::ChangeQueue;
 pub use self::radix_sort::sort_by_integer;
+pub use self::repeated_lines::RepeatedLines;
 pub use self::spans::{CallSpans, CalledSpan};
 pub(crate) use self::spans::{Effect, SpanSource};
 use crate::EvaluateError;

@@ -310,11 +310,10 @@ impl Evaluator<'_> {
             answer.evidence.add_reason_if(has_uncounted_evidence, Reason::RelatedVariants);
             self.insert_judged_carriers(&row, decoder, [&mut carriers, &mut answer.unknown_quality_carriers])?;
             row.visit_members(Detail::Carriers, self.strata.number_count(), decoder, |class, _, members| {
-                let genotype =
-                    class.call.get_genotype(self.options.pass_only).filter(|genotype| genotype.copy_count > 0);
-                if let (Some(genotype), ClassMembers::Known(people)) = (genotype, members) {
-                    let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
-                    dosages.add_carriers(genotype.apply_ploidy(ploidy), class.call.has_both_haplotypes(), people);
+                let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
+                let genotype = class.call.get_genotype_for_ploidy(self.options.pass_only, ploidy);
+                if let (1.., ClassMembers::Known(people)) = (genotype.copy_count, members) {
+                    dosages.add_carriers(genotype, class.call.has_both_haplotypes(), people);
                 }
                 Ok(())
             })?;
@@ -340,7 +339,7 @@ impl Evaluator<'_> {
         for (group, totals) in self.list_groups().zip(&mut answer.groups) {
             row.count_classes(group, self.strata, decoder, |class, person_count| {
                 let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
-                let genotype = class.call.get_genotype(pass_only).unwrap_or_default().apply_ploidy(ploidy);
+                let genotype = class.call.get_genotype_for_ploidy(pass_only, ploidy);
                 let allele_count = u64::from(genotype.copy_count) * u64::from(person_count as u32);
                 totals.allele_count = totals.allele_count.saturating_add(allele_count);
                 answer.evidence.counts.has_carrier |= allele_count > 0;

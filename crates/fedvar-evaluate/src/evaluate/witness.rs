@@ -37,7 +37,8 @@ impl Evaluator<'_> {
     ) -> Result<bool, EvaluateError> {
         let get_genotype = |class: &CallClass| class.call.get_genotype(self.options.pass_only).unwrap_or_default();
         let has_complete_call = |class: &CallClass| {
-            let genotype = get_genotype(class).apply_ploidy(self.coverage.find_ploidy(class.stratum, key.span.start));
+            let ploidy = self.coverage.find_ploidy(class.stratum, key.span.start);
+            let genotype = class.call.get_genotype_for_ploidy(self.options.pass_only, ploidy);
             genotype.called_count > 0 && !genotype.is_half_call
         };
         if self.count_people(own_rows, &has_complete_call)? > 0 {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fedvar_evaluate::LineFact;
 use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::VariantClass;
@@ -102,6 +103,7 @@ impl CopyNumbers {
                 _ => {}
             }
         });
+        genotypes.retain_haploid_calls(&mut haploid);
         Self { uncalled, haploid }
     }
 
@@ -110,19 +112,27 @@ impl CopyNumbers {
         genotypes.widen_haploid_calls(self.haploid.iter().map(|&(column, copy_number)| (column, copy_number == 0)));
     }
 
-    /// On X, widens only the calls whose CN implies two chromosomes. A male's are CN 1 for REF, and 0 or 2 for an ALT.
+    /// On X, widens only the calls whose CN suggests two chromosomes. A male's are usually CN 1 for REF, and 0 or 2 for
+    /// an ALT. A carrier keeps a fact by which a known sex corrects that choice.
     pub fn widen_calls_on_x(&self, genotypes: &mut Genotypes) {
         if self.haploid.is_empty() {
             return;
         }
-        let mut carriers = vec![0; genotypes.count_samples().div_ceil(64) as usize];
+        let (mut carriers, mut widened_columns) =
+            (vec![0; genotypes.count_samples().div_ceil(64) as usize], Vec::new());
         genotypes.mark_carriers(&mut carriers);
-        let is_diploid =
-            |&&(column, copy_number): &&(u32, u8)| match carriers[column as usize / 64] >> (column % 64) & 1 {
-                0 => copy_number >= 2,
-                _ => copy_number == 1 || copy_number >= 3,
-            };
-        genotypes.widen_haploid_calls(self.haploid.iter().filter(is_diploid).map(|&(column, _)| (column, false)));
+        for &(column, copy_number) in &self.haploid {
+            match (carriers[column as usize / 64] >> (column % 64) & 1 == 1, copy_number) {
+                (false, 0 | 1) | (true, 2) => {}
+                (false, _) => widened_columns.push(column),
+                (true, 0) => genotypes.ploidy_facts.push((column, LineFact::NoCopies)),
+                (true, _) => {
+                    widened_columns.push(column);
+                    genotypes.ploidy_facts.push((column, LineFact::WidenedCarrier));
+                }
+            }
+        }
+        genotypes.widen_haploid_calls(widened_columns.into_iter().map(|column| (column, false)));
     }
 
     pub fn count_samples(&self) -> usize {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use fedvar_evaluate::{CalledSpan, RowKey};
 use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::ambiguity::has_indel_code;
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
@@ -13,6 +14,7 @@ use fedvar_genome::normalize::{
     AlleleKind, SpanFields, classify_allele, compare_first_base, get_symbolic_id, normalize_allele, normalize_snv,
 };
 use fedvar_genome::possible_interval::{Placement, PossibleInterval, PossibleKey};
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet};
@@ -557,7 +559,11 @@ impl<'a> RecordCollector<'a> {
         let changes_copy_number = span_kind == SpanKind::CopyNumberBlock || !self.copy_number_alleles.is_empty();
         match &copy_numbers {
             Some(_) if self.copy_number_alleles.iter().any(CopyNumberAllele::is_tandem_repeat) => {}
-            Some(copy_numbers) if decoder.is_autosome => copy_numbers.widen_haploid_calls(self.genotypes),
+            Some(copy_numbers)
+                if decoder.is_autosome || self.is_x && is_pseudoautosomal(decoder, record.outline.span) =>
+            {
+                copy_numbers.widen_haploid_calls(self.genotypes);
+            }
             Some(copy_numbers) if self.is_x && changes_copy_number => copy_numbers.widen_calls_on_x(self.genotypes),
             _ => {}
         }
@@ -725,6 +731,12 @@ impl<'a> RecordCollector<'a> {
         }
         Records::new(self.statistics, self.batch, self.outlines, self.interval_links)
     }
+}
+
+/// Returns whether `span`, on X, is wholly in a pseudoautosomal region. Only a reference tells the decoder the assembly.
+fn is_pseudoautosomal(decoder: &RecordDecoder<'_>, span: Interval) -> bool {
+    let assembly = decoder.sequence.and_then(|sequence| HumanAssembly::from_x_length(sequence.base_count()));
+    assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions).any(|region| region.on_x.contains(span))
 }
 
 #[inline(always)]

@@ -99,23 +99,25 @@ impl Genotypes {
         self.bitmaps.remove(CallClass::Uncalled, column);
     }
 
+    /// Removes the calls with a missing allele, such as `./1`, from `entries`, whose columns have one called allele.
+    pub fn retain_haploid_calls<T>(&self, entries: &mut Vec<(u32, T)>) {
+        let carriers = self.carriers.iter().take_while(|_| !entries.is_empty());
+        let mut columns =
+            Vec::from_iter(carriers.filter(|carrier| !carrier.dosage.is_exclusive).map(|carrier| carrier.column));
+        columns.sort_unstable();
+        entries.retain(|(column, _)| {
+            [&columns, &self.half_called_columns].iter().all(|columns| columns.binary_search(column).is_err())
+                && !self.bitmaps.contains(CallClass::Heterozygous, *column as usize)
+        });
+    }
+
     /// Makes the haploid calls of ascending columns diploid. Each comes with whether it is homozygous for its ALT.
     pub fn widen_haploid_calls(&mut self, columns: impl Iterator<Item = (u32, bool)>) {
         let get_dosage = |is_homozygous| CARRIER_CLASSES[usize::from(is_homozygous)];
-        let mut widened_columns = Vec::new();
-        for (column, is_homozygous) in columns {
-            // `./1` has one called allele too.
-            let has_missing_allele = self.half_called_columns.binary_search(&column).is_ok()
-                || self.bitmaps.contains(CallClass::Heterozygous, column as usize);
-            if !has_missing_allele {
-                widened_columns.push((column, is_homozygous));
-            }
-        }
+        let widened_columns = Vec::from_iter(columns);
         for carrier in &mut self.carriers {
-            match widened_columns.binary_search_by_key(&carrier.column, |entry| entry.0) {
-                Ok(index) if carrier.dosage.is_exclusive => carrier.dosage = get_dosage(widened_columns[index].1).1,
-                Ok(index) => _ = widened_columns.remove(index),
-                Err(_) => {}
+            if let Ok(index) = widened_columns.binary_search_by_key(&carrier.column, |entry| entry.0) {
+                carrier.dosage = get_dosage(widened_columns[index].1).1;
             }
         }
         for (column, is_homozygous) in widened_columns {

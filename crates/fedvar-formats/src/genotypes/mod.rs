@@ -83,6 +83,8 @@ pub(crate) struct Genotypes {
     pub phased_calls: Vec<PhasedCall>,
     /// Each column with a [`fedvar_evaluate::LineFact::HaploidQuality`], in ascending order.
     pub haploid_qualities: Vec<(u32, fedvar_evaluate::CallQuality)>,
+    /// Each column with a [`fedvar_evaluate::LineFact::WidenedCarrier`] or a [`fedvar_evaluate::LineFact::NoCopies`].
+    pub ploidy_facts: Vec<(u32, fedvar_evaluate::LineFact)>,
     /// Each allele index with an uncalled column whose copy number shows it.
     pub evidence: Vec<(u16, u32)>,
     /// Each allele index with a column that has a [`fedvar_evaluate::LineFact::RecordCopies`], and its hash.
@@ -111,6 +113,7 @@ impl Genotypes {
         self.half_called_columns.clear();
         self.phased_calls.clear();
         self.haploid_qualities.clear();
+        self.ploidy_facts.clear();
         self.evidence.clear();
         self.sibling_hashes.clear();
     }

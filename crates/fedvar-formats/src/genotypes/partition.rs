@@ -45,6 +45,7 @@ enum CallEdit {
     UncountedEvidence,
     SiblingHash(u64),
     HaploidQuality(CallQuality),
+    PloidyFact(LineFact),
     Phase { haplotype_index: u8, phase_set: Option<u32> },
 }
 
@@ -119,6 +120,7 @@ impl Genotypes {
             self.polyploid_calls.len(),
             self.half_called_columns.len(),
             self.haploid_qualities.len(),
+            self.ploidy_facts.len(),
         ];
         lists.iter().sum::<usize>() + self.evidence.len() + self.sibling_hashes.len() + self.phased_calls.len() > 0
     }
@@ -198,6 +200,7 @@ impl Genotypes {
         edits.extend(hashes.iter().map(|&(_, column, hash)| (column, CallEdit::SiblingHash(hash))));
         let haploid_qualities = self.haploid_qualities.iter().take_while(|_| allele.is_annotated);
         edits.extend(haploid_qualities.map(|&(column, quality)| (column, CallEdit::HaploidQuality(quality))));
+        edits.extend(self.ploidy_facts.iter().map(|&(column, fact)| (column, CallEdit::PloidyFact(fact))));
         for &PhasedCall { column, alleles, phase_set } in self.phased_calls.iter().take_while(|_| allele.is_annotated) {
             let haplotype_index = (0..2).find(|&index| alleles[usize::from(index)] == allele.index);
             edits.extend(
@@ -239,6 +242,8 @@ impl Genotypes {
                         (genotype.haplotype_index, fact) = (Some(haplotype_index), phase_set.map(LineFact::PhaseSet));
                     }
                     CallEdit::Phase { .. } => {}
+                    CallEdit::PloidyFact(LineFact::WidenedCarrier) if genotype.copy_count == 0 => {}
+                    CallEdit::PloidyFact(ploidy_fact) => fact = Some(ploidy_fact),
                     CallEdit::HaploidQuality(quality) => fact = Some(LineFact::HaploidQuality(quality)),
                 }
             }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
     Block, BlockBuilder, CallFilter, CallSpans, CalledSpan, Detail, FileColumns, Line, LongInterval, PersonNumber,
-    RepeatRow, Row, RowKey, SampleSet, Selection, SitesOnlyEvidence, sort_by_integer, visit_all_rows,
+    RepeatRow, RepeatedLines, Row, RowKey, SampleSet, Selection, SitesOnlyEvidence, sort_by_integer, visit_all_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
 use fedvar_genome::contig::ContigKey;
@@ -43,6 +43,7 @@ pub struct Part<'a> {
 enum RowSource<'a> {
     Run { lines: &'a [u8], run_index: u32 },
     Previous(&'a Row<'a>),
+    Repeated(&'a RepeatedLines<'a>),
 }
 
 pub struct PartOutput {
@@ -65,6 +66,7 @@ struct RunEntries<'a> {
     /// The variants of the part's blocks, in their order.
     sorted_rows: Vec<SourceRow<'a>>,
     lines_with_spans: Vec<(u32, RunLine<'a>)>,
+    repeated_lines: Vec<RepeatedLines<'a>>,
     spans: Vec<FileSpan<'a>>,
     decoder: &'a RefCell<SetDecoder>,
 }
@@ -134,7 +136,28 @@ impl Part<'_> {
                 rows.sort_by_key(|row| row.0.sort_key());
             }
         }
-        Some(RunEntries { rows, sorted_rows, lines_with_spans, spans, decoder })
+        let repeated_lines = self.find_repeated_lines(&sorted_rows, decoder)?;
+        Some(RunEntries { rows, sorted_rows, lines_with_spans, repeated_lines, spans, decoder })
+    }
+
+    fn find_repeated_lines<'c>(
+        &'c self,
+        sorted_rows: &[SourceRow<'c>],
+        decoder: &'c RefCell<SetDecoder>,
+    ) -> Option<Vec<RepeatedLines<'c>>> {
+        let (mut repeated_lines, mut lines) = (Vec::new(), Vec::new());
+        for rows in sorted_rows.chunk_by(|left, right| is_same_variant(&left.0, &right.0)) {
+            if RepeatedLines::can_repeat(&rows[0].0) {
+                lines.clear();
+                lines.extend(rows.iter().flat_map(|row| self.iter_lines(row, decoder)));
+                lines.sort_by_key(|&(file_number, _)| file_number);
+                for lines in lines.chunk_by(|left, right| left.0 == right.0).filter(|lines| lines.len() > 1) {
+                    let lines = Vec::from_iter(lines.iter().map(|&(_, line)| line));
+                    RepeatedLines::append_rows(lines[0].file, &lines, &mut repeated_lines).ok()?;
+                }
+            }
+        }
+        Some(repeated_lines)
     }
 
     /// Calls `build` with the spans of `entries` and of the previous version, and with a function that adds their rows.
@@ -167,7 +190,8 @@ impl Part<'_> {
         let previous_rows =
             previous_rows.iter().filter(|row| row.key.span.start <= self.interval.end && !row.key.has_no_variant());
         let mut rows = Cow::Borrowed(&entries.sorted_rows[..]);
-        if previous_rows.clone().next().is_some() {
+        if previous_rows.clone().next().is_some() || !entries.repeated_lines.is_empty() {
+            rows.to_mut().extend(entries.repeated_lines.iter().map(|row| (row.get_key(), RowSource::Repeated(row))));
             rows.to_mut().extend(previous_rows.map(|row| (row.key, RowSource::Previous(row))));
             rows.to_mut().sort_by_key(|row| row.0.sort_key());
         }
@@ -233,7 +257,7 @@ impl Part<'_> {
     ) -> impl Iterator<Item = (u32, RunLine<'r>)> + use<'r> {
         let (mut input, files) = match source {
             RowSource::Run { lines, run_index } => (lines, &self.contig.files[run_index as usize][..]),
-            RowSource::Previous(_) => Default::default(),
+            RowSource::Previous(_) | RowSource::Repeated(_) => Default::default(),
         };
         std::iter::from_fn(move || StoredLine::decode(&mut input)).filter_map(move |line| {
             let (file_number, file) = files.get(line.file_number as usize)?.as_ref()?;
@@ -304,6 +328,7 @@ impl<'a> RowMerger<'a> {
         for (_, source) in sources {
             match *source {
                 RowSource::Previous(row) => self.add_previous_row(row, builder)?,
+                RowSource::Repeated(row) => row.add_calls(builder),
                 RowSource::Run { lines, run_index } => {
                     self.add_lines(key, lines, &self.contig.files[run_index as usize], builder)
                         .context(MALFORMED_RUN)?;
