@@ -444,6 +444,9 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [privacy-113-withdrawn-name-in-another-dataset](privacy-113-withdrawn-name-in-another-dataset.md): A withdrawn person was accepted in another dataset of the site
 - [privacy-114-owners-in-a-summary](privacy-114-owners-in-a-summary.md): The withdrawn owner of a sites-only file came back in a summary
 - [privacy-115-zero-for-withheld-calls](privacy-115-zero-for-withheld-calls.md): A group with a withheld carrier showed 0 carriers
+- [privacy-116-withdrawal-of-a-shared-name](privacy-116-withdrawal-of-a-shared-name.md): A withdrawal left the person counted in another dataset of the site
+- [privacy-117-long-query-kept-a-lost-group](privacy-117-long-query-kept-a-lost-group.md): A query with a long timeout kept a group that its user had lost
+- [privacy-118-only-file-of-its-kind](privacy-118-only-file-of-its-kind.md): A group's only gVCF showed its person's variants
 - [simulation-empty-majority](simulation-empty-majority.md): The simulation required recovery with two empty voters
 - [targets-101-unknown-effect-absent](targets-101-unknown-effect-absent.md): A protein target was "absent" beside a variant whose effect is unknown
 - [targets-102-coding-bases-left-out](targets-102-coding-bases-left-out.md): Coding bases were left out of `lof`

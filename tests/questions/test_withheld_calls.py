@@ -224,6 +224,32 @@ def test_only_case_with_records_on_y_has_no_visible_status(federation, source):
         assert not any(row["hemizygous_count"] for row in result["records"]) and result["verdict"] != "absent", result
 
 
+@pytest.mark.parametrize("source", SOURCES)
+@pytest.mark.parametrize("kind", ["gvcf", "joint", "no quality"])
+def test_only_case_with_another_kind_of_file_has_no_visible_status(federation, source, kind):
+    """P0 and the controls have that kind. Only P0 carries the variant at 100, and P1 the one at 200."""
+    other_names, paths = [NAMES[0], *NAMES[11:]], []
+    for name in NAMES:
+        positions = {"P0": [100], "P1": [200]}.get(name, []) + [1000]
+        records = [f"chr1 {position} . A G . PASS . GT:AD:DP:GQ 0/1:15,15:30:99" for position in positions]
+        header_lines = ['##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="quality">']
+        if name in other_names and kind == "gvcf":
+            records.insert(-1, "chr1 101 . A <NON_REF> . . END=999 GT 0/0")
+        elif name in other_names and kind == "no quality":
+            records, header_lines = list(map(format_snv, positions)), []
+        elif name in other_names:
+            continue
+        paths.append(federation.write_vcf(f"{name}-{next(dataset_numbers)}", name, records, header_lines))
+    if kind == "joint":
+        records = [format_snv(100, "0/1" + " 0/0" * 9), format_snv(200, "0/0 " * 9 + "0/1")]
+        paths.append(
+            federation.write_vcf(f"joint{next(dataset_numbers)}", " ".join(other_names), records, header_lines)
+        )
+    register_files(federation, source, paths)
+    result = federation.get_result(variant="chr1:100:A:G", people={"status": ["case"]})
+    assert (result["verdict"], result["unknown_value_carrier_count"]) == ("inconclusive", 1), result
+
+
 @pytest.mark.known_bug("privacy-103", "nothing shows who is male if females have records on Y")
 def test_only_male_case_is_hidden_if_everybody_has_a_record_on_y(federation):
     paths = []

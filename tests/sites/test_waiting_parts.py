@@ -123,7 +123,8 @@ def test_request_whose_token_is_revoked_while_it_waits_gets_no_answer(network):
         assert response.result().status == 401
 
 
-def test_token_that_has_lost_a_group_gets_no_verdict(tmp_path):
+@pytest.mark.parametrize("fields", [{}, {"wait_for_sites": False, "timeout_s": 601}])
+def test_token_that_has_lost_a_group_gets_no_verdict(tmp_path, fields):
     with ExitStack() as stack:
         provider = stack.enter_context(start_provider())
         options = [
@@ -135,7 +136,7 @@ def test_token_that_has_lost_a_group_gets_no_verdict(tmp_path):
         network.register_dataset("a", "a1 case no", "a2 control no", "a3 case no", groups=["g"])
         claims = {"iss": provider.url, "sub": "alice", "aud": "fedvar", "exp": time.time() + 600}
         tokens = [jwt.encode(claims | {"groups": groups}, provider.signing_key, "ES256") for groups in (["g"], [])]
-        query_id = network.submit_query(tokens[0], kind="records", region="chr1:300-300")
+        query_id = network.submit_query(tokens[0], kind="records", region="chr1:300-300", **fields)
         network.wait_for_end(query_id)
         for token, expected in zip(tokens, [("present", 1), (None, 0)], strict=True):
             [entry] = network.service.send_request("GET", "/v1/queries", None, token).json()["queries"]

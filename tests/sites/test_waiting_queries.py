@@ -108,6 +108,23 @@ def test_part_is_discarded(network, change):
     assert network.wait_for_end(query_id)["result"]["carrier_count"] == (2 if change == "withdrawal" else 1)
 
 
+def test_query_with_a_long_timeout_is_planned_again_without_a_lost_group(network):
+    network.service.administer("POST", "/v1/tokens", {"user": "member"})
+    token = network.service.administer("POST", "/v1/tokens", {"user": "member", "groups": ["g"]})
+    network.keep_up("a")
+    query_id = network.submit_query(token["token"], variant=VARIANT, wait_for_sites=False, timeout_s=86400)
+    assert (
+        network.service.send_request("DELETE", f"/v1/tokens/{token['id']}", None, network.service.admin_token).status
+        == 204
+    )
+    network.register_dataset("a", "a1 case no", "a2 control no", "a3 case no", groups=["g"])
+    [coordinator] = network.federation.get_nodes("coordinator")
+    kill_node(coordinator)
+    with restart_node(coordinator):
+        network.keep_up("a", "b")
+        assert network.wait_for_end(query_id)["result"]["carrier_count"] == 1
+
+
 @pytest.mark.parametrize("has_other_token", [True, False])
 def test_expired_token_gives_no_access(network, has_other_token):
     network.register_dataset("a", "a1 case no", "a2 control no", "a3 case no", groups=["g"])

@@ -162,6 +162,74 @@ def test_other_dataset_of_the_site_needs_consent_for_a_withdrawn_name(federation
     assert get_verdict(federation) == "absent"
 
 
+def register_assay(federation, dataset_id, *rows, source="files", name="LAB-20391", check=True):
+    """Only `name` carries the variant, in each dataset."""
+    path, summary = f"{dataset_id}.vcf.gz", f"{dataset_id}-summary"
+    if not (federation.directory / path).exists():
+        federation.write_vcf(dataset_id, f"{name} {dataset_id}-77", [format_snv(200, "0/1 0/0")])
+    sheet = federation.write_table(f"{dataset_id}.tsv", "sample withdrawn", f"{dataset_id}-77 no", *rows).name
+    arguments = [path, "--samples", sheet]
+    if source == "summary":
+        manifest = federation.write_table(f"{dataset_id}-files.tsv", path).name
+        federation.run_command("summarize", "--manifest", manifest, "--output", summary, "--samples", sheet)
+        arguments = ["--summary", summary]
+    return federation.add_dataset(*arguments, "--allow-shared-names", dataset_id=dataset_id, check=check)
+
+
+def check_genomes_withheld(federation):
+    document = federation.run_query(variant=VARIANT)
+    assert document["result"]["verdict"] == "inconclusive", document
+    assert "dataset genomes is withheld" in document["incomplete_reasons"]["a"]
+
+
+@pytest.mark.parametrize("origin", ["sheet", "summary", "first registration"])
+@pytest.mark.parametrize(("cell", "expected_count"), [("yes", 0), ("no", 1)])
+def test_withdrawal_withholds_another_dataset_with_that_name_until_its_sheet_decides(
+    federation, origin, cell, expected_count
+):
+    source = "summary" if origin == "summary" else "files"
+    for dataset_id in ["genomes", "panels", *["exomes"] * (origin != "first registration")]:
+        register_assay(federation, dataset_id, source=source)
+    warnings = register_assay(federation, "exomes", "LAB-20391 yes", source=source).stderr
+    assert all(f"dataset {other} can have a withdrawn person" in warnings for other in ("genomes", "panels"))
+    register_assay(federation, "panels", "LAB-20391 yes")
+    check_genomes_withheld(federation)
+    assert "write yes or no" in register_assay(federation, "genomes", check=False).stderr
+    check_genomes_withheld(federation)
+    register_assay(federation, "genomes", f"LAB-20391 {cell}")
+    # That decision outlasts the repetition of the withdrawal.
+    assert "withheld" not in register_assay(federation, "exomes", "LAB-20391 yes", source=source).stderr
+    assert federation.get_result(variant=VARIANT)["carrier_count"] == expected_count
+
+
+def test_withdrawal_of_a_generic_name_withholds_no_other_dataset(federation):
+    for dataset_id, rows in [("exomes", []), ("genomes", []), ("exomes", ["proband yes"])]:
+        register_assay(federation, dataset_id, *rows, name="proband")
+    assert federation.get_result(variant=VARIANT)["carrier_count"] == 1
+
+
+def test_withdrawal_withholds_a_restored_dataset_with_that_name(federation):
+    for dataset_id in ("exomes", "genomes"):
+        register_assay(federation, dataset_id)
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        wait_until(lambda: restored.run_query(variant=VARIANT)["state"] == "complete")
+        register_assay(restored, "exomes", "LAB-20391 yes")
+        check_genomes_withheld(restored)
+
+
+def test_person_who_withdraws_during_a_pause_is_not_counted_after_it(federation):
+    path = register_cohort(federation)
+    federation.add_dataset(federation.write_vcf("other", "Q1", [format_snv(100)]), dataset_id="other")
+    federation.run_command("admin", "site", "pause", "a")
+    write_sheet(federation, "P2 yes")
+    refusal = federation.add_dataset(path, check=False).stderr
+    assert "remove their dataset" in refusal and "no withdrawal in force" in refusal
+    federation.run_command("dataset", "remove", "lab")
+    federation.run_command("admin", "site", "resume", "a")
+    assert get_verdict(federation) == "absent"
+
+
 def summarize_owned_file(federation):
     """P2 owns a sites-only file. The summary has no withdrawal."""
     federation.write_vcf("P1", "P1", [format_snv(100)])

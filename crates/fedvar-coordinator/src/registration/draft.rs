@@ -128,6 +128,13 @@ impl DatasetDraft {
         }
     }
 
+    /// Adds those of `names` to [`SourceHashes::withdrawn_names`] that the replaced dataset has not withdrawn.
+    pub fn add_withdrawn_names<'a>(&mut self, names: impl Iterator<Item = &'a NameHash>) {
+        let earlier_people: HashSet<_> = self.previous_people.directory.iter_withdrawn_people().collect();
+        let is_new = |name: &&NameHash| !earlier_people.contains(&self.record.create_pseudonym(*name));
+        self.sources.withdrawn_names.extend(names.filter(is_new));
+    }
+
     /// Returns those of the sheet and of the summary, once the people are set.
     fn list_withdrawn_people(&self) -> Vec<Pseudonym> {
         self.files.person_directory.iter().flat_map(PersonDirectory::iter_withdrawn_people).collect()
@@ -179,9 +186,15 @@ impl DatasetDraft {
         directory.withdrawals = withdrawals
             .map_err(|error| reject_dataset(error.format_message(|ids| describe_first(&self.record, ids))))?;
         let withdrawn_people: HashSet<_> = directory.iter_withdrawn_people().collect();
+        if let Some(sheet) = self.sheet.clone() {
+            self.add_withdrawn_names(sheet.iter_withdrawn_names());
+        }
+        // See `super::shared_withdrawals`.
+        let was_withheld = self.previous.as_ref().is_some_and(|(dataset, _)| dataset.is_withheld);
         let is_added_without_consent = |person: &NameHash| {
             let pseudonym = self.record.create_pseudonym(person);
-            let is_known = self.has_compared_people() && self.previous_people.release.people.contains(&pseudonym);
+            let is_known =
+                !was_withheld && self.has_compared_people() && self.previous_people.release.people.contains(&pseudonym);
             !is_known
                 && !withdrawn_people.contains(&pseudonym)
                 && self.consents.get(&pseudonym).is_none_or(|row| row.consent == Consent::Unstated)

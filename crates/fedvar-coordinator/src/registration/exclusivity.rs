@@ -29,6 +29,9 @@ const MIN_SHARED_PERSON_COUNT: u32 = 10;
 /// Their hashes take under a second.
 const MAX_COMPARED_NAME_COUNT: usize = 4 << 20;
 
+/// By the ID of a dataset whose record has no people since a restore, the names that its site has.
+pub type RestoredNames = BTreeMap<Name, std::collections::HashSet<NameHash>>;
+
 /// Identifies the files and the people of a dataset. The catalog holds paths and people only under each dataset's key.
 #[derive(Default)]
 pub struct SourceHashes {
@@ -47,7 +50,9 @@ pub struct SourceHashes {
     /// The added people and owners of files for whom the sheet has neither `yes` nor `no`.
     pub people_without_consent: Vec<NameHash>,
     /// The result of [`super::site_names::RestoredDatasets::read_names`].
-    pub restored_names: BTreeMap<Name, std::collections::HashSet<NameHash>>,
+    pub restored_names: RestoredNames,
+    /// The people whom the registration withdraws, and the replaced dataset had not.
+    pub withdrawn_names: Vec<NameHash>,
     /// The people are registered already, so a withdrawn name gives only a warning.
     is_registered: bool,
     /// Those of `people` whom the replaced dataset lacks.
@@ -137,6 +142,7 @@ struct FilePseudonyms {
     record: RegistrationRecord,
     paths: HashSet<Pseudonym>,
     people: HashSet<Pseudonym>,
+    owners: HashSet<Pseudonym>,
     withdrawn_people: HashSet<Pseudonym>,
     identities: Option<HashSet<Pseudonym>>,
     has_unkeyed_identities: bool,
@@ -164,6 +170,7 @@ impl Weighter<SummaryKey, Arc<FilePseudonyms>> for PseudonymWeighter {
     fn weight(&self, _: &SummaryKey, files: &Arc<FilePseudonyms>) -> u64 {
         (1 + files.paths.len()
             + files.people.len()
+            + files.owners.len()
             + files.withdrawn_people.len()
             + files.identities.as_ref().map_or(0, HashSet::len)) as u64
     }
@@ -179,11 +186,12 @@ type SummaryKey = (DatasetKey, Option<Digest>);
 /// A summary's paths are relative to an unknown root, so two cohorts can both have `chr1.vcf.gz`. Files are therefore
 /// compared by the end of the path, the size and index where possible, and the datasets must also share a person
 /// or the sample names of a file. The people of a restored dataset are unknown, so a new file alone decides.
-pub struct SourceComparer(Cache<SummaryKey, Arc<FilePseudonyms>, PseudonymWeighter>);
+#[derive(Clone)]
+pub struct SourceComparer(Arc<Cache<SummaryKey, Arc<FilePseudonyms>, PseudonymWeighter>>);
 
 impl Default for SourceComparer {
     fn default() -> Self {
-        Self(Cache::with_weighter(TYPICAL_DATASET_COUNT, MAX_CACHED_PSEUDONYM_COUNT, PseudonymWeighter))
+        Self(Cache::with_weighter(TYPICAL_DATASET_COUNT, MAX_CACHED_PSEUDONYM_COUNT, PseudonymWeighter).into())
     }
 }
 
@@ -259,6 +267,15 @@ impl SourceComparer {
         self.count_shared_people(catalog, dataset, sources, disjoint_datasets).map(drop)
     }
 
+    /// Returns whether one of `names` is that of a person or an owner in `dataset` who has not withdrawn from it.
+    pub fn counts_any_person(&self, dataset: &Dataset, files: &DatasetFiles, names: &[NameHash]) -> bool {
+        let Some(pseudonyms) = self.get_file_pseudonyms(dataset, files) else { return false };
+        let FilePseudonyms { record, people, owners, withdrawn_people, .. } = &*pseudonyms;
+        let is_counted =
+            |person| (people.contains(&person) || owners.contains(&person)) && !withdrawn_people.contains(&person);
+        names.iter().map(|name| record.create_pseudonym(name)).any(is_counted)
+    }
+
     /// Returns `None` for a dataset of version 0.1, which stored no record.
     fn get_file_pseudonyms(&self, dataset: &Dataset, files: &DatasetFiles) -> Option<Arc<FilePseudonyms>> {
         let decode_record = || {
@@ -267,6 +284,12 @@ impl SourceComparer {
                 record: RegistrationRecord::new(Some(&record), ""),
                 paths: record.paths.into_iter().collect(),
                 people: record.people.into_iter().collect(),
+                owners: files
+                    .person_directory
+                    .iter()
+                    .flat_map(|directory| &directory.file_owners)
+                    .map(|owner| owner.person)
+                    .collect(),
                 withdrawn_people: files
                     .person_directory
                     .iter()

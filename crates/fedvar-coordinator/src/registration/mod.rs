@@ -26,6 +26,7 @@ mod positions;
 mod readers;
 mod record;
 mod redaction;
+mod shared_withdrawals;
 mod sheet;
 mod site_names;
 mod sources;
@@ -68,6 +69,7 @@ pub use self::positions::create_purge;
 use self::readers::SiteReaders;
 use self::record::RegistrationRecord;
 pub use self::redaction::redact_sample_names;
+use self::shared_withdrawals::SharedWithdrawals;
 use self::sheet::SampleSheet;
 pub use self::takeover::{close_registration_attempts, take_over_registrations};
 use self::validation::{Validator, check_exclusive_paths};
@@ -200,6 +202,7 @@ async fn validate_dataset(
     let (readers, options) = (SiteReaders::new(&state, &site), definition.options);
     let Dataset { id, samples_path, queryable_columns, .. } = &definition.dataset;
     let (mut sheet, mut sheet_version, mut withdrawal_version) = (None, Some(catalog.version), None);
+    let mut withdrawn_names = Vec::new();
     if let Some(path) = samples_path {
         let types =
             state.references.open_columns(&catalog.select_columns(|name| queryable_columns.contains(name))).await;
@@ -210,7 +213,8 @@ async fn validate_dataset(
         let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, &definition.dataset, types).await?));
         *attempt.withdrawal_note.lock() = UNCERTAIN_WITHDRAWAL_NOTE.into();
         let outcome = commit_withdrawals(&state, catalog, id, sheet, &definition.source).await?;
-        (catalog, *attempt.withdrawal_note.lock()) = (outcome.catalog, outcome.note);
+        (catalog, withdrawn_names) = (outcome.catalog, outcome.withdrawn_names);
+        *attempt.withdrawal_note.lock() = outcome.note;
         sheet_version = (!outcome.is_overtaken).then_some(catalog.version);
         // An earlier attempt can have committed the withdrawals, and ended before the watches counted them.
         withdrawal_version =
@@ -233,7 +237,7 @@ async fn validate_dataset(
         attempt: &attempt,
         file_contig_limit,
     };
-    let (dataset, files, sources) = validator.validate_definition(definition, sheet).await?;
+    let (dataset, files, sources) = validator.validate_definition(definition, sheet, &withdrawn_names).await?;
     if let Some(version) = withdrawal_version {
         state.watches.wait_for_evaluations(version).await;
     }
@@ -348,6 +352,13 @@ impl ValidatedDataset {
         let get_digest = |assembly: &Assembly| assembly.reference.as_ref().map(|reference| reference.digest);
         let base_catalog = state.ledger.read_catalog().await?;
         let departure = self.get_departure(&base_catalog);
+        let shared_withdrawals = SharedWithdrawals::withhold_datasets(
+            state,
+            dataset.clone(),
+            &sources.withdrawn_names,
+            &sources.restored_names,
+        )
+        .await?;
         let check_catalog = |catalog: &Catalog| {
             let current_site = resolve_site(catalog, &site.id)?;
             if (&current_site.url, current_site.incarnation) != (&site.url, site.incarnation)
@@ -365,6 +376,7 @@ impl ValidatedDataset {
                 return Err(ApiError::conflict("catalog_changed", message));
             }
             check(catalog)?;
+            shared_withdrawals.check_catalog(state, catalog)?;
             check_exclusive_paths(catalog, dataset, files.files.iter().map(|file| file.data.path.as_str()))?;
             state.source_comparer.check_exclusive_sources(catalog, dataset, sources, &self.disjoint_datasets)?;
             FileContigLimit::new(catalog, dataset).check_files(files)?;
@@ -375,6 +387,7 @@ impl ValidatedDataset {
             CatalogChange::PutDataset(Dataset { has_changed_file, ..Dataset::clone(dataset) }.into(), files.clone()),
             CatalogChange::DeleteRegistration(dataset.id.clone()),
         ];
+        changes.extend(shared_withdrawals.iter_confirmations());
         changes.extend(create_purge(&base_catalog, &dataset.id));
         changes.extend(departure.and_then(|_| retain_withdrawals(&base_catalog, &dataset.id)));
         state.commit_checked_changes(changes, check_catalog).await

@@ -91,7 +91,9 @@ impl<'a> SiteReaders<'a> {
         if self.state.ledger.get_local_catalog().sites.get(id).is_some_and(|site| site.paused) {
             return Err(ApiError::conflict(
                 "site_paused",
-                format!("site {id:?} is paused, so its files cannot be read"),
+                format!(
+                    "site {id:?} is paused, so its files cannot be read; to withdraw somebody before it is resumed, remove their dataset"
+                ),
             ));
         }
         match error {

@@ -84,8 +84,12 @@ impl SampleSheet {
         self.fault.as_ref().map_or(Ok(()), |cause| Err(reject_file("samples_path", &self.object.path, cause)))
     }
 
+    pub fn iter_withdrawn_names(&self) -> impl Iterator<Item = &NameHash> {
+        self.rows.iter().filter(|(_, row)| row.consent.is_withdrawn()).map(|(name, _)| name)
+    }
+
     pub fn count_withdrawals(&self) -> usize {
-        self.rows.iter().filter(|(_, row)| row.consent.is_withdrawn()).count()
+        self.iter_withdrawn_names().count()
     }
 
     pub fn index_consents(&self, record: &RegistrationRecord) -> ConsentSheet<Pseudonym> {

@@ -64,6 +64,7 @@ fn set_people(draft: &mut DatasetDraft, description: &DatasetDescription) -> Api
         .map(|file| file.select_hash(|hash| previous_files.contains(&record.create_pseudonym(hash))));
     let compared_files = hashes.map(|hash| record.create_pseudonym(&hash)).collect();
     let directory = create_summary_directory(record, description);
+    draft.add_withdrawn_names(description.iter_withdrawn_people());
     draft.set_people(&description.people, &description.ungenotyped_people, directory, compared_files, |_, _| None)
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fedvar_protocol::catalog::{Assembly, Catalog};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
-use fedvar_protocol::inspection::{InspectSummary, InspectionOptions};
+use fedvar_protocol::inspection::{InspectSummary, InspectionOptions, NameHash};
 use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
@@ -43,10 +43,12 @@ pub struct Validator<'a> {
 }
 
 impl Validator<'_> {
+    /// The people of `committed_names` have withdrawn in the request's first commit.
     pub async fn validate_definition(
         &self,
         definition: Definition,
         sheet: Option<Arc<SampleSheet>>,
+        committed_names: &[NameHash],
     ) -> ApiResult<(Dataset, DatasetFiles, SourceHashes)> {
         let Definition { mut dataset, source, is_whole_genome, limits_removals, allows_shared_names, .. } = definition;
         if let Some(path) = &dataset.targets_path {
@@ -90,7 +92,14 @@ impl Validator<'_> {
         if sources.adds_people() || active.is_some_and(|active| dataset.withdrawn_count < active.withdrawn_count) {
             sources.restored_names =
                 RestoredDatasets::new(&self.catalog, &dataset).await?.read_names(&self.readers).await?;
+        } else if !sources.withdrawn_names.is_empty() || !committed_names.is_empty() {
+            // Another dataset's unreadable file must not refuse a withdrawal.
+            let restored_datasets = RestoredDatasets::new(&self.catalog, &dataset).await?;
+            sources.restored_names = restored_datasets.read_names(&self.readers).await.unwrap_or_default();
         }
+        // That commit has compared them with all but the restored datasets.
+        let is_restored = |name: &&NameHash| sources.restored_names.values().any(|names| names.contains(*name));
+        sources.withdrawn_names.extend(committed_names.iter().filter(is_restored));
         Ok((dataset, files, sources))
     }
 

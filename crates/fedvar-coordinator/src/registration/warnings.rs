@@ -6,6 +6,7 @@ use fedvar_protocol::dataset::{Dataset, DatasetFiles, Targets};
 use fedvar_protocol::person_directory::PersonDirectory;
 
 use super::call_sets::suggest_declaration;
+use super::shared_withdrawals::describe_withheld_datasets;
 
 /// Without `files`, no warning names the path of a data file.
 pub fn list_warnings(catalog: &Catalog, dataset: &Dataset, files: Option<&DatasetFiles>) -> Vec<String> {
@@ -13,8 +14,11 @@ pub fn list_warnings(catalog: &Catalog, dataset: &Dataset, files: Option<&Datase
     warnings.extend(dataset.call_sets.iter().filter_map(suggest_declaration));
     if dataset.is_withheld {
         warnings.push(
-            "a withdrawal could not be applied, so the dataset is withheld until a registration is accepted".into(),
+            "a withdrawal from this or another dataset of the site could not be applied, so the dataset is withheld until a registration is accepted".into(),
         );
+    }
+    if files.is_some() {
+        warnings.extend(describe_withheld_datasets(catalog, dataset));
     }
     if files.and_then(|files| files.person_directory.as_ref()).is_some_and(PersonDirectory::may_have_withdrawn_owner) {
         warnings.push(format!(

@@ -10,6 +10,7 @@ use fedvar_people::withdrawal::{Consent, ConsentSheet};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
+use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::person_directory::{FileOwner, PersonDirectory, Pseudonym};
 use itertools::Itertools;
 use tokio::task::spawn_blocking;
@@ -21,6 +22,7 @@ use super::identification::{IdentifiedPeople, identify_people};
 use super::positions::store_record;
 use super::readers::SiteReaders;
 use super::record::RegistrationRecord;
+use super::shared_withdrawals::{SharedWithdrawals, describe_withheld_datasets};
 use super::sheet::SampleSheet;
 use crate::catalog::resolve_site;
 use crate::error::{ApiError, ApiResult};
@@ -32,7 +34,7 @@ const MAX_NAMED_LINE_COUNT: usize = 100;
 pub const NO_WITHDRAWAL_NOTE: &str = "\nThis request has put no withdrawal in force; the earlier ones stay.";
 pub const UNCERTAIN_WITHDRAWAL_NOTE: &str =
     "\nThe sheet's withdrawals may not be in force: send the request again, or remove the dataset.";
-const WITHHOLDING_NOTE: &str = "\nSome withdrawals of the sheet may not be in force, so the dataset is withheld from \
+const WITHHOLDING_NOTE: &str = "\nSome withdrawals may not be in force, so the dataset is withheld from \
      all queries until a registration is accepted. Since a restore or an upgrade, the people of an active file are \
      unknown if it has changed, or if this request does not list it.";
 
@@ -45,6 +47,8 @@ pub struct WithdrawalOutcome {
     pub is_overtaken: bool,
     /// Says which withdrawals are in force.
     pub note: String,
+    /// The people whom this commit has withdrawn.
+    pub withdrawn_names: Vec<NameHash>,
 }
 
 /// Commits the withdrawals of `sheet` for dataset `id`. `catalog` is from before the read of `sheet`.
@@ -69,20 +73,40 @@ pub async fn commit_withdrawals(
         let (assembly, sheet) = (catalog.assemblies[&active.dataset.assembly].clone(), sheet.clone());
         let mut lineage = active.dataset.continue_lineage();
         lineage.withdrawal_commit_count += 1;
-        let (note, registration) = spawn_blocking(move || apply_sheet(active, &identified, &assembly, &sheet)).await?;
+        let dataset = active.dataset.clone();
+        let withdraw_people =
+            move || (list_new_withdrawals(&active, &sheet), apply_sheet(active, &identified, &assembly, &sheet));
+        let (mut withdrawn_names, (mut note, registration)) = spawn_blocking(withdraw_people).await?;
+        let withdrawn_people = registration.as_ref().and_then(|(_, files)| files.person_directory.as_ref());
+        withdrawn_names.retain(|(person, _)| {
+            withdrawn_people.is_some_and(|directory| directory.withdrawals.people.contains(person))
+        });
+        let withdrawn_names = Vec::from_iter(withdrawn_names.into_iter().map(|(_, name)| name));
+        let shared_withdrawals =
+            SharedWithdrawals::withhold_datasets(state, dataset.clone(), &withdrawn_names, &Default::default()).await?;
         let change = registration
             .map(|(dataset, files)| CatalogChange::PutDataset(Dataset { lineage, ..dataset }.into(), files.into()));
         let confirmation = CatalogChange::ConfirmWithdrawals(id.clone());
-        let changes = Vec::from_iter(change.iter().cloned().chain([confirmation.clone()]));
+        let mut changes = Vec::from_iter(change.iter().cloned().chain([confirmation.clone()]));
+        changes.extend(shared_withdrawals.iter_confirmations());
         let expected_version = get_version(&catalog);
-        let check_version =
-            |catalog: &Catalog| if get_version(catalog) == expected_version { Ok(()) } else { Err(report_conflict()) };
+        let check_version = |catalog: &Catalog| {
+            if get_version(catalog) == expected_version {
+                shared_withdrawals.check_catalog(state, catalog)
+            } else {
+                Err(report_conflict())
+            }
+        };
         match state.commit_urgent_changes(changes.clone(), check_version).await {
             Ok(commit) => {
                 let is_overtaken = commit.previous.recent_deletions.may_contain(&confirmation, start_version);
                 let mut catalog = Catalog::clone(&commit.previous);
                 changes.into_iter().for_each(|change| catalog.apply_change(commit.version, change));
+                note.extend(
+                    describe_withheld_datasets(&catalog, &dataset).iter().map(|line| format!("\nwarning: {line}")),
+                );
                 return Ok(WithdrawalOutcome {
+                    withdrawn_names,
                     catalog: catalog.into(),
                     is_new_version: change.is_some(),
                     is_overtaken,
@@ -97,7 +121,21 @@ pub async fn commit_withdrawals(
         }
     }
     let note = if authorized_site.is_some() { NO_WITHDRAWAL_NOTE } else { "" };
-    Ok(WithdrawalOutcome { catalog, is_new_version: false, is_overtaken: false, note: note.into() })
+    Ok(WithdrawalOutcome {
+        catalog,
+        is_new_version: false,
+        is_overtaken: false,
+        note: note.into(),
+        withdrawn_names: Vec::new(),
+    })
+}
+
+/// Returns the people whom `sheet` withdraws and `active` does not, whether or not it has them.
+fn list_new_withdrawals(active: &ActiveRegistration, sheet: &SampleSheet) -> Vec<(Pseudonym, NameHash)> {
+    let Some(record) = &active.record else { return Vec::new() };
+    let earlier_people: HashSet<_> = active.people.directory.iter_withdrawn_people().collect();
+    let people = sheet.iter_withdrawn_names().map(|name| (record.create_pseudonym(name), *name));
+    people.filter(|(person, _)| !earlier_people.contains(person)).collect()
 }
 
 /// Returns the note for a refusal, and the registration that must replace `active`, if any.

@@ -228,7 +228,9 @@ async fn put_dataset(
             // The audit log does not get the path of a data file, which can identify a patient.
             let resource = AuditedResource::attach(&document);
             if let Some(active) = &mut document.active {
-                active.warnings = registration::list_warnings(&caller.catalog, &dataset, Some(&files));
+                // The registration can have withheld other datasets.
+                let catalog = state.ledger.get_local_catalog();
+                active.warnings = registration::list_warnings(&catalog, &dataset, Some(&files));
             }
             (resource, acknowledge_put(was_present, document)).into_response()
         }

@@ -27,6 +27,10 @@ pub struct CoverageStrata {
     kinds: Vec<SampleSet>,
     /// The people with each set of targets.
     people_by_targets: Vec<SampleSet>,
+    /// The people of each call set, whose fields can differ, as for a call's quality.
+    people_by_call_set: Vec<SampleSet>,
+    /// The people with reference blocks, and those in a multi-sample file. They are called where the others are unlisted.
+    called_people: [SampleSet; 2],
     /// See [`Self::with_subsets`].
     subsets: Vec<SampleSet>,
 }
@@ -38,6 +42,7 @@ impl CoverageStrata {
         for file in files.files.iter().filter(|file| file.has_people()) {
             let profile = FileProfile {
                 content: file.content,
+                is_single_sample: file.is_single_sample(),
                 targets: file.targets,
                 call_set: file.call_set,
                 ..FileProfile::COHORT
@@ -86,15 +91,29 @@ impl CoverageStrata {
                 }
             }
         }
-        let people_by_targets = people_by_digest.into_values().collect();
-        Self { kinds: people_by_kind.into_values().collect(), people_by_targets, subsets: Vec::new() }
+        let (mut people_by_call_set, mut called_people) =
+            (BTreeMap::<_, SampleSet>::new(), <[SampleSet; 2]>::default());
+        for (profile, people) in &people_by_profile {
+            people_by_call_set.entry(profile.call_set).or_default().insert_all(people);
+            let memberships = called_people.iter_mut().zip([profile.has_blocks(), !profile.is_single_sample]);
+            memberships.filter(|entry| entry.1).for_each(|(set, _)| set.insert_all(people));
+        }
+        Self {
+            kinds: people_by_kind.into_values().collect(),
+            people_by_targets: people_by_digest.into_values().collect(),
+            people_by_call_set: people_by_call_set.into_values().collect(),
+            called_people,
+            subsets: Vec::new(),
+        }
     }
 
-    /// Sets the subsets of the people that divide a stratum only if they would isolate somebody: `covered_sets`, and
-    /// the people of each set of targets that at least `min_cohort_size` share.
+    /// Sets the subsets of the people that divide a stratum only if they would isolate somebody: `covered_sets`,
+    /// `called_people`, and the people of each set of targets or call set that at least `min_cohort_size` share.
     pub fn with_subsets(mut self, covered_sets: Vec<SampleSet>, min_cohort_size: u32) -> Self {
         self.subsets = std::mem::take(&mut self.people_by_targets);
+        self.subsets.append(&mut self.people_by_call_set);
         self.subsets.retain(|people| people.count_samples() >= min_cohort_size.into());
+        self.subsets.extend(std::mem::take(&mut self.called_people).into_iter().filter(|people| !people.is_empty()));
         self.subsets.extend(covered_sets);
         self.subsets.retain(|people| !self.kinds.contains(people));
         self

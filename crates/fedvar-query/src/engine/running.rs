@@ -1,5 +1,6 @@
 //! Runs an admitted query to its outcome, and commits the outcome.
 
+use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -190,7 +191,11 @@ impl QueryEngine {
         _permit: &PlanningPermit,
     ) -> Result<Plan, QueryError> {
         validate_request(&stored.request)?;
-        let scope = self.0.scopes.resolve_scope(&stored.request, &stored.principal, catalog, purpose)?;
+        let mut principal = Cow::Borrowed(&stored.principal);
+        if purpose == Purpose::Repetition && !principal.groups.is_empty() {
+            self.remove_lost_groups(principal.to_mut(), catalog);
+        }
+        let scope = self.0.scopes.resolve_scope(&stored.request, &principal, catalog, purpose)?;
         let decode_thread_count = self.0.directory.count_decode_threads();
         let planner = Planner {
             catalog,
