@@ -230,7 +230,7 @@ def test_only_case_with_another_kind_of_file_has_no_visible_status(federation, s
     """P0 and the controls have that kind. Only P0 carries the variant at 100, and P1 the one at 200."""
     other_names, paths = [NAMES[0], *NAMES[11:]], []
     for name in NAMES:
-        positions = {"P0": [100], "P1": [200]}.get(name, []) + [1000]
+        positions = [*{"P0": [100], "P1": [200]}.get(name, []), 1000]
         records = [f"chr1 {position} . A G . PASS . GT:AD:DP:GQ 0/1:15,15:30:99" for position in positions]
         header_lines = ['##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="quality">']
         if name in other_names and kind == "gvcf":
