@@ -44,6 +44,20 @@ def service(federation):
     return federation.service
 
 
+def test_watch_is_charged_once_for_its_variants(tmp_path):
+    with start_federation(tmp_path, "--coordinator-argument=--user-variants-per-hour=1000") as federation:
+        federation.add_dataset(federation.write_vcf("lab", "P1", [format_snv(100)]))
+        body = {"query": {"kind": "count", "assembly": "GRCh38", "variants": VARIANTS[:600]}}
+
+        def create_watch(key):
+            headers = {"Authorization": f"Bearer {federation.service.token}", "Idempotency-Key": key}
+            url = f"{federation.service.url}/v1/watches"
+            return urllib3.request("POST", url, json=body, headers=headers, retries=False).json()
+
+        assert create_watch("first")["id"] == create_watch("first")["id"]
+        assert create_watch("second")["error"]["code"] == "budget_exceeded"
+
+
 def test_catalog_change_during_a_submission_does_not_charge_it_twice(tmp_path):
     with start_federation(tmp_path, "--coordinator-argument=--user-variants-per-hour=1000") as federation:
         federation.add_dataset(federation.write_vcf("lab", "P1", [format_snv(100)]))

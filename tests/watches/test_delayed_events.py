@@ -6,13 +6,18 @@ from support.polling import poll_condition, wait_until
 from support.watches import FIRST
 
 
-def add_slow_dataset(members, token_id):
-    """Gives site b 400 files that take 0.3 s each. Returns a client of the user `away`, who had `token_id`."""
-    members.delete_resource(f"tokens/{token_id}")
+def register_slow_files(members, latency_s):
+    """Gives site b 400 files, of which it serves one at a time."""
     paths = [members.federation.write_vcf(f"P{index}", f"P{index}", [format_snv(300)]) for index in range(400)]
     members.register_carriers(0, site="b", dataset="slow", files=[{"path": path} for path in paths])
     members.service.administer("PATCH", "/v1/sites/b", {"max_concurrent_reads": 1})
-    members.federation.set_latency(0.3, "b")
+    members.federation.set_latency(latency_s, "b")
+
+
+def add_slow_dataset(members, token_id):
+    """Gives site b 400 files that take 0.3 s each. Returns a client of the user `away`, who had `token_id`."""
+    members.delete_resource(f"tokens/{token_id}")
+    register_slow_files(members, 0.3)
     client, _ = members.create_client("away")
     # The older watches start before this one, so no query of theirs has a later change of site a too.
     members.create_watch("chr1:1-10", client, sites=["a"])
@@ -31,6 +36,24 @@ def test_long_evaluations_delay_no_event_of_another_site(members):
     members.federation.set_latency(0, "b")
     assert members.wait_for_events(7, client=client)[4:] == [("b", None, 1, 401)] * 3
     wait_until(lambda: not any("error" in watch for watch in client.list_watches()))
+
+
+def test_watch_behind_the_long_evaluations_of_many_owners_has_an_error(members):
+    """The leader runs 80 queries at a time, and site b needs over 300 s for each."""
+    members.create_watch(FIRST, sites=["a"])
+    register_slow_files(members, 0.8)
+    clients = [members.create_client(f"owner{index}")[0] for index in range(90)]
+    watch_ids = [client.create_watch("chr1:50-350", assembly="GRCh38", sites=["b"])["id"] for client in clients]
+    # An error takes longer than the evaluations need to fill the leader.
+    wait_until(lambda: "error" in clients[-1].list_watches()[0])
+    members.register_carriers(2)
+    wait_until(lambda: members.client.list_watch_events() or members.list_error_codes() == ["incomplete_sites"])
+    assert all("error" in client.list_watches()[0] for client in clients)
+    for client, watch_id in zip(clients, watch_ids, strict=True):
+        client.delete_watch(watch_id)
+    members.federation.set_latency(0, "b")
+    assert members.wait_for_events(1) == [("a", None, 1, 2)]
+    wait_until(lambda: members.list_error_codes() == [None])
 
 
 def test_watch_that_is_deleted_during_a_long_evaluation_leaves_the_others_their_entries(members):

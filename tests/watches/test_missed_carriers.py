@@ -458,3 +458,18 @@ def test_size_of_a_users_watches_is_limited(members):
     assert [response.status for response in responses] == [201] * 5 + [429]
     members.client.delete_watch(responses[0].json()["id"])
     assert post_watch(members, {"regions": regions}).status == 201
+
+
+@pytest.mark.parametrize(("value", "expected_code"), [("nroth", "unknown_value"), ("east", None)])
+def test_values_are_checked_when_a_site_returns_that_was_down_at_the_creation(members, value, expected_code):
+    members.register_values("a", ["north"] * 9, 1)
+    members.register_values("b", ["east"] * 9, 1)
+    members.service.administer("PATCH", "/v1/sites/b", {"paused": True})
+    members.create_watch(FIRST, people={"clinic": ["north", value]})
+    assert members.list_error_codes() == [None]
+    members.service.administer("PATCH", "/v1/sites/b", {"paused": False})
+    # The first evaluation reads site b, and the second one checks the values.
+    members.wait_for_evaluation()
+    members.wait_for_evaluation()
+    wait_until(lambda: members.list_error_codes() == [expected_code])
+    assert members.client.list_watch_events() == []

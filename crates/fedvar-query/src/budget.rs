@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::QueryError;
 
+pub(crate) const BUDGET_EXCEEDED_CODE: &str = "budget_exceeded";
 const PERIOD: Duration = Duration::from_secs(3600);
 const MIN_CLEANUP_SIZE: usize = 1024;
 
@@ -51,7 +52,7 @@ impl Budget {
             None => Ok(()),
             Some(delay) => {
                 let message = format!("user {user} has used the budget of {hourly_amount} {unit_name} an hour");
-                Err(QueryError::busy("budget_exceeded", delay, message))
+                Err(QueryError::busy(BUDGET_EXCEEDED_CODE, delay, message))
             }
         }
     }
@@ -76,7 +77,7 @@ impl Budget {
 }
 
 /// Dropping it returns the reserved amount.
-pub(crate) struct Reservation {
+pub struct Reservation {
     budget: Arc<Budget>,
     user: Name,
     amount: AtomicU64,

@@ -32,6 +32,7 @@ mod round;
 mod row_buffer;
 mod site_error;
 
+pub use budget::Reservation;
 pub use config::QueryConfig;
 pub use engine::{
     CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, QueryEngine, QuerySubmission,

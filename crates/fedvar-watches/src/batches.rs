@@ -65,8 +65,8 @@ pub fn plan_batches<'a>(watches: impl Iterator<Item = (Definition, &'a Status, &
         if is_plain_variant(&definition) && status.error.is_none() {
             let options = QueryRequest { variant: None, ..definition.build_request() };
             let options = serde_json::to_vec(&options).expect("a request is JSON");
-            let key =
-                (options, &progress.inputs, &progress.failed_sites, &progress.reserved_sites, status.has_answer());
+            let stage = (status.has_answer(), status.has_unchecked_values);
+            let key = (options, &progress.inputs, &progress.failed_sites, &progress.reserved_sites, stage);
             let open_index = open_lists.entry(key).or_insert(batch_index);
             if batches.get(*open_index).is_some_and(|batch| batch.0.len() == MAX_BATCH_LENGTH) {
                 *open_index = batch_index;

@@ -25,6 +25,10 @@ pub fn read_checkpoints(records: &RecordSnapshot) -> io::Result<Vec<u64>> {
     records.scan_records(Key::new(Kind::Checkpoint).build(), None).map(|record| Ok(record?.value)).collect()
 }
 
+pub fn remove_checkpoint(transaction: &mut RecordTransaction, catalog_version: u64) {
+    transaction.remove_record(build_key(catalog_version));
+}
+
 fn has_watches(records: &RecordSnapshot) -> io::Result<bool> {
     let mut owners = records.scan_records::<Owner>(Key::new(Kind::Owner).build(), None);
     Ok(owners.find(|record| !matches!(record, Ok(record) if record.value.target_count == 0)).transpose()?.is_some())
@@ -50,11 +54,5 @@ impl Watches {
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
-    }
-
-    pub(crate) async fn remove_checkpoints(&self, catalog_versions: Vec<u64>) -> LedgerResult<bool> {
-        let mut transaction = RecordTransaction::default();
-        catalog_versions.into_iter().for_each(|version| transaction.remove_record(build_key(version)));
-        self.ledger.commit_records(transaction).await
     }
 }

@@ -83,6 +83,8 @@ pub enum Kind {
     IdempotencyKey = 12,
     /// A catalog version that the leader has yet to evaluate: that version.
     Checkpoint = 13,
+    /// Owner: an entry of [`crate::delay::DelayStartTimes`], while the owner's evaluation is late.
+    Delay = 14,
 }
 
 impl Kind {
@@ -209,6 +211,9 @@ pub struct Status {
     /// The datasets that were unusable at their site's first answer, and have given none since.
     #[serde(default)]
     pub unread_datasets: BTreeSet<Name>,
+    /// No query that all sites have answered has checked the values of its `people`.
+    #[serde(default)]
+    pub has_unchecked_values: bool,
     pub is_active: bool,
     pub error: Option<QueryFailure>,
     /// Why the watch misses events although its query does not fail. A document has it as its `error`.
@@ -216,6 +221,9 @@ pub struct Status {
     pub warning: Option<QueryFailure>,
     #[serde(default)]
     pub hidden_rise: Option<HiddenRise>,
+    /// The Unix time since which a change can be unevaluated, if its owner's evaluation has ended without it.
+    #[serde(default)]
+    pub delay_start_ms: Option<u64>,
 }
 
 /// The latest change that can have added a carrier without an event.

@@ -10,6 +10,7 @@ mod alleles;
 mod batches;
 mod checkpoint;
 mod counts;
+mod delay;
 mod evaluation;
 mod events;
 mod format;

@@ -97,8 +97,6 @@ pub struct WatchProgress {
     pub failed_sites: BTreeMap<usize, SiteFailure>,
     /// The numbers of the sites that a [`BackgroundRead`] is reading for it.
     pub reserved_sites: BTreeSet<usize>,
-    /// A site that is busy with the owner's other watches, and since when it has waited for one.
-    pub site_wait: Option<(Name, Instant)>,
     /// Those at which the watch's query has failed.
     pub failed_inputs: Option<WatchInputs>,
     /// The end of its last turn. The watch that has waited for the longest is evaluated first.

@@ -6,7 +6,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::{RecordSnapshot, RecordVersion};
+use fedvar_ledger::{RecordSnapshot, RecordTransaction, RecordVersion};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_query::SiteOutages;
@@ -15,7 +15,8 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::Watches;
-use crate::checkpoint::read_checkpoints;
+use crate::checkpoint::{read_checkpoints, remove_checkpoint};
+use crate::delay::{read_delays, update_delays};
 use crate::evaluation::BackgroundRead;
 use crate::format::{Key, Kind, Owner};
 use crate::progress::Progress;
@@ -48,6 +49,9 @@ struct OwnerState {
     is_running: bool,
     /// No change up to this catalog version is left to evaluate, except at `unanswered_sites`.
     evaluated_catalog_version: u64,
+    /// The Unix time before which an evaluation has seen each change. A watch can have a longer delay of its own.
+    evaluated_time_ms: u64,
+    has_panicked: bool,
     /// [`Progress::unanswered_sites`] after the latest evaluation.
     unanswered_sites: BTreeSet<Name>,
 }
@@ -96,7 +100,7 @@ fn read_owners(
 }
 
 impl Schedule {
-    fn replace_owners(&mut self, owners: Vec<Owner>) {
+    fn replace_owners(&mut self, owners: Vec<Owner>, now_ms: u64) {
         let mut previous_states = std::mem::take(&mut self.owners);
         for owner in owners {
             let state = previous_states.remove(&owner.name).unwrap_or_else(|| OwnerState {
@@ -106,6 +110,8 @@ impl Schedule {
                 end_time: Instant::now().checked_sub(ERROR_RETRY_DELAY).unwrap_or_else(Instant::now),
                 is_running: false,
                 evaluated_catalog_version: 0,
+                evaluated_time_ms: now_ms,
+                has_panicked: false,
                 unanswered_sites: BTreeSet::new(),
             });
             self.owners.insert(owner.name.clone(), OwnerState { owner, ..state });
@@ -113,7 +119,8 @@ impl Schedule {
     }
 
     async fn refresh_queue(&mut self, service: &Watches, outages: &SiteOutages) {
-        let (ledger, catalog) = (&service.ledger, service.ledger.get_local_catalog());
+        let ledger = &service.ledger;
+        let (now_ms, catalog) = (ledger.get_unix_time_ms(), ledger.get_local_catalog());
         // A restore writes the owners after the generation.
         let generation = if catalog.is_recovery_pending || self.catalog.is_recovery_pending {
             RecordVersion::default()
@@ -123,7 +130,7 @@ impl Schedule {
         match ledger.read_records(move |records| read_owners(records, generation)).await {
             Ok(Some((generation, owners))) => {
                 self.generation = generation;
-                self.replace_owners(owners);
+                self.replace_owners(owners, now_ms);
             }
             Ok(None) => {}
             Err(error) => tracing::warn!(%error, "cannot read the owners of watches"),
@@ -138,8 +145,7 @@ impl Schedule {
             self.site_change_count += u64::from(versions != self.versions);
             (self.catalog, self.versions) = (catalog, versions);
         }
-        let rights =
-            CurrentRights::new(&self.catalog, ledger.get_unix_time_ms() / 1000, |user| self.owners.contains_key(user));
+        let rights = CurrentRights::new(&self.catalog, now_ms / 1000, |user| self.owners.contains_key(user));
         for (name, state) in &mut self.owners {
             let inputs = Inputs {
                 owner_revision: state.owner.revision,
@@ -148,11 +154,14 @@ impl Schedule {
                 removal_time_ms: self.catalog.user_removal_times_ms.get(name).copied(),
                 is_recovery_pending: self.catalog.is_recovery_pending,
             };
-            if !state.is_running && state.inputs.as_ref() == Some(&inputs) {
+            let is_evaluated = !state.is_running && state.inputs.as_ref() == Some(&inputs);
+            if is_evaluated {
                 state.evaluated_catalog_version = self.catalog.version;
             }
             if state.is_due(&inputs, outages) {
                 self.queue.push((name.clone(), inputs));
+            } else if is_evaluated && !state.has_panicked {
+                state.evaluated_time_ms = now_ms;
             }
         }
         self.queue.sort_by_key(|(name, _)| std::cmp::Reverse(self.owners[name].end_time));
@@ -170,13 +179,31 @@ impl Schedule {
         });
         versions
     }
+
+    /// Returns the changes that make the stored checkpoints and delays those of this schedule.
+    async fn plan_record_changes(&mut self, service: &Watches) -> RecordTransaction {
+        let mut transaction = RecordTransaction::default();
+        for version in self.list_passed_checkpoints(service).await {
+            remove_checkpoint(&mut transaction, version);
+        }
+        let Ok(stored_delays) = service.ledger.read_records(read_delays).await else { return transaction };
+        for (name, &start_ms) in &stored_delays {
+            // The delay has begun under an earlier leader.
+            if let Some(state) = self.owners.get_mut(name).filter(|state| state.evaluated_catalog_version == 0) {
+                state.evaluated_time_ms = state.evaluated_time_ms.min(start_ms);
+            }
+        }
+        let delays = self.owners.iter().map(|(name, state)| (name, state.evaluated_time_ms));
+        update_delays(&mut transaction, stored_delays, delays, service.ledger.get_unix_time_ms());
+        transaction
+    }
 }
 
 impl Watches {
     pub(crate) async fn schedule_evaluations(&self) {
         let (outages, mut schedule) = (self.engine.get_outages(), Schedule::default());
         let (mut evaluations, mut ticks) = (FuturesUnordered::new(), interval(CHECK_INTERVAL));
-        let mut removals = FuturesUnordered::new();
+        let mut commits = FuturesUnordered::new();
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             while evaluations.len() < MAX_CONCURRENT_OWNER_COUNT
@@ -185,26 +212,28 @@ impl Watches {
                 let state = schedule.owners.get_mut(&name).expect("the queue is rebuilt with the owners");
                 (state.inputs, state.is_running) = (Some(inputs), true);
                 let (owner, progress) = (state.owner.clone(), state.progress.take());
-                let (evaluation, catalog_version) =
-                    (AssertUnwindSafe(self.evaluate_owner(owner, progress, outages)), schedule.catalog.version);
-                evaluations.push(async move { (name, catalog_version, evaluation.catch_unwind().await) });
+                let (catalog_version, start_ms) = (schedule.catalog.version, self.ledger.get_unix_time_ms());
+                let evaluation =
+                    AssertUnwindSafe(self.evaluate_owner(owner, progress, state.evaluated_time_ms, outages));
+                evaluations.push(async move { (name, catalog_version, start_ms, evaluation.catch_unwind().await) });
             }
             tokio::select! {
                 _ = ticks.tick() => {
                     schedule.refresh_queue(self, outages).await;
-                    let versions = schedule.list_passed_checkpoints(self).await;
-                    if removals.is_empty() && !versions.is_empty() {
-                        removals.push(self.remove_checkpoints(versions));
+                    let transaction = schedule.plan_record_changes(self).await;
+                    if commits.is_empty() && !transaction.is_empty() {
+                        commits.push(self.ledger.commit_records(transaction));
                     }
                 }
-                Some(_) = removals.next() => {}
-                Some((name, catalog_version, result)) = evaluations.next() => {
+                Some(_) = commits.next() => {}
+                Some((name, catalog_version, start_ms, result)) = evaluations.next() => {
                     let Some(state) = schedule.owners.get_mut(&name) else { continue };
-                    (state.is_running, state.end_time) = (false, Instant::now());
+                    (state.is_running, state.end_time, state.has_panicked) = (false, Instant::now(), result.is_err());
                     match result {
                         Ok(Ok(progress)) => {
                             state.unanswered_sites = progress.iter().flat_map(|progress| progress.unanswered_sites.clone()).collect();
                             (state.progress, state.evaluated_catalog_version) = (progress, catalog_version);
+                            state.evaluated_time_ms = start_ms;
                         }
                         Ok(Err(error)) => {
                             tracing::info!(owner = %name, %error, "an evaluation of watches will be repeated");

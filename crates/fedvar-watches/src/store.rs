@@ -13,6 +13,7 @@ use fedvar_query::{ErrorKind, QueryError};
 use crate::Watches;
 use crate::alleles::pin_alleles;
 use crate::batches::depends_on_all_sites;
+use crate::delay::check_delay;
 use crate::format::{Baseline, Definition, Key, Kind, Owner, SiteProgress, Status, WatchId, format_time};
 use crate::migration::check_echo;
 use crate::rights::{Credential, WatchUser, is_after_removal};
@@ -91,7 +92,9 @@ fn read_document(
     let key = Kind::Status.for_owner(owner).with_watch(definition.id).build();
     let status: Status = records.get_record(&key)?.0.unwrap_or_default();
     let Definition { id, label, created_at, query, request, .. } = definition;
-    let error = status.error.or(status.warning).or_else(|| check_echo(&query).filter(|_| request.is_none()));
+    let delay_error = check_delay(records, owner, &status, now_ms)?;
+    let error = status.error.or(status.warning).or(delay_error);
+    let error = error.or_else(|| check_echo(&query).filter(|_| request.is_none()));
     let error = error.or_else(|| status.hidden_rise?.build_failure(now_ms));
     let query = remove_derived_regions(query);
     let state = if status.is_active { WatchState::Active } else { WatchState::Starting };
@@ -230,6 +233,8 @@ impl Watches {
             let (target_count, size) =
                 (owner.target_count + definition.count_targets(), owner.size + definition.charged_size);
             check_limits(target_count, size)?;
+            // With an early `catalog_version`, the first events are the answer of a query.
+            let reservation = self.engine.reserve_variants(name, resolved.locus_count)?;
             let mut transaction =
                 begin_owner_change(Owner { target_count, size, credential: user.credential.clone(), ..owner }, version);
             transaction.put_record(Kind::Definition.for_owner(name).with_watch(id).build(), &definition);
@@ -238,7 +243,9 @@ impl Watches {
             if let Some(digest) = key_digest {
                 transaction.put_record(Kind::IdempotencyKey.for_owner(name).with_bytes(&digest).build(), &id);
             }
-            self.ledger.commit_records(transaction).await?;
+            if self.ledger.commit_records(transaction).await? {
+                reservation.settle_whole();
+            }
         }
     }
 

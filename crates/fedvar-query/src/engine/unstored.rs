@@ -1,4 +1,4 @@
-//! Queries that the service runs for a user. They are audited, but get no stored result and use no budget.
+//! Queries that the service runs for a user. They are audited, but get no stored result, and only their caller charges a budget.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use super::running::RunningQuery;
 use crate::admission::PlanSize;
 use crate::plan::{Plan, Purpose, TargetForm};
 use crate::request::{StoredRequest, encode_redacted, replace_entries};
-use crate::{Findings, QueryError};
+use crate::{Findings, QueryError, Reservation};
 
 const MAX_SUBQUERY_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -23,6 +23,7 @@ pub struct ResolvedRequest {
     pub redacted_request: QueryRequest,
     /// The target is one allele, so it can also be an entry of `variants`.
     pub is_single_variant: bool,
+    pub locus_count: u64,
 }
 
 /// A `count` that was accepted earlier, for some of its datasets.
@@ -66,7 +67,14 @@ impl QueryEngine {
         } else if plan.echo.region.is_some() {
             request.region = request.region.or(request.target.take());
         }
-        Ok(ResolvedRequest { normalized_request: plan.echo, redacted_request: request, is_single_variant })
+        let locus_count = plan.target.loci.len() as u64;
+        Ok(ResolvedRequest { normalized_request: plan.echo, redacted_request: request, is_single_variant, locus_count })
+    }
+
+    /// Takes `locus_count` from the hourly budget of variants of `user`, or refuses it.
+    pub fn reserve_variants(&self, user: &Name, locus_count: u64) -> Result<Reservation, QueryError> {
+        self.0.variant_budget.check_amount(user, locus_count)?;
+        Ok(self.0.variant_budget.reserve_amount(user, locus_count))
     }
 
     /// Waits for its turn instead of being refused. An error in any entry of a list fails it.

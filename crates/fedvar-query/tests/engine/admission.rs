@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryState};
-use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::catalog::{CatalogChange, Site, Token};
 use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::Operation;
 use fedvar_query::{QueryConfig, QueryError, QuerySubmission};
@@ -288,6 +288,28 @@ async fn budgets_count_variants_and_rows_and_refill() {
     submit_as(&cluster, "bob", build_variant_request()).await.unwrap();
     sleep(Duration::from_secs(360)).await;
     cluster.try_query(build_list(3)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_query_waits_for_the_budget_of_rows_until_its_timeout() {
+    let mut cluster = Cluster::start(create_datasets()).await;
+    cluster.config.user_rows_per_hour = 1;
+    cluster.restart_engine();
+    let token = Token { principal: create_user("alice"), expires_at_unix_s: u64::MAX };
+    cluster.change_catalog(CatalogChange::PutToken([0; 32], token.into())).await;
+    let pause_site = |paused| CatalogChange::PutSite(Site { id: "s1".into(), paused, ..Site::default() }.into());
+    cluster.change_catalog(pause_site(true)).await;
+    let mut ids = Vec::new();
+    for timeout_s in [100, 86_400] {
+        let request = json!({"kind": "records", "region": "chr1", "wait_for_sites": true, "timeout_s": timeout_s});
+        ids.push(cluster.start_query(request).await);
+        sleep(Duration::from_millis(300)).await;
+    }
+    cluster.run_query(json!({"kind": "records", "region": "chr1"})).await;
+    cluster.change_catalog(pause_site(false)).await;
+    sleep(Duration::from_secs(130)).await;
+    assert_eq!(cluster.get_document(&ids[0], Duration::ZERO).await["error"]["code"], "budget_exceeded");
+    assert_eq!(cluster.get_document(&ids[1], Duration::ZERO).await["state"], "running");
 }
 
 #[tokio::test(start_paused = true)]

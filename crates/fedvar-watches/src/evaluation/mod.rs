@@ -44,12 +44,16 @@ struct Watch {
     is_unsettled: bool,
     /// The first pass has left out a failing site for it.
     needs_second_pass: bool,
+    /// Its latest batch has left a site that is up to a later evaluation.
+    is_delayed: bool,
 }
 
 struct Evaluation<'a> {
     service: &'a Watches,
     outages: &'a SiteOutages,
     catalog: Arc<Catalog>,
+    /// `catalog` has every change before this Unix time.
+    catalog_time_ms: u64,
     owner: Owner,
     groups: Vec<Name>,
     /// The current ones, by site number.
@@ -64,7 +68,7 @@ struct Evaluation<'a> {
     /// By site number and [`Batch::has_single_variants`].
     site_usages: BTreeMap<(usize, bool), SiteUsage>,
     is_second_pass: bool,
-    /// A site has used its time, and further watches need it.
+    /// A site has used its time and further watches need it, or a check of values is due.
     has_work_left: bool,
     is_progress_due: bool,
     transaction: RecordTransaction,
@@ -81,7 +85,6 @@ fn read_watches(records: &RecordSnapshot, owner: &str, progress: &Progress) -> i
             inputs: Arc::default(),
             failed_sites: BTreeMap::new(),
             reserved_sites: BTreeSet::new(),
-            site_wait: None,
             failed_inputs: None,
             turn_time,
         });
@@ -95,6 +98,7 @@ fn read_watches(records: &RecordSnapshot, owner: &str, progress: &Progress) -> i
             is_changed: false,
             is_unsettled: false,
             needs_second_pass: false,
+            is_delayed: false,
         });
     }
     Ok(watches)
@@ -113,10 +117,13 @@ fn read_page(records: &RecordSnapshot, owner: &str, queue: &mut Vec<WatchId>) ->
 
 impl Watches {
     /// Returns `None` if `owner` has no access. After an error, the stored records are consistent.
+    ///
+    /// An earlier evaluation has seen each change before `evaluated_time_ms`.
     pub(crate) async fn evaluate_owner(
         &self,
         owner: Owner,
         earlier_progress: Option<Progress>,
+        evaluated_time_ms: u64,
         outages: &SiteOutages,
     ) -> Result<Option<Progress>, QueryError> {
         let name = owner.name.clone();
@@ -135,6 +142,7 @@ impl Watches {
             Ok((counters.unwrap_or_default(), read_watches(records, &name, &progress)?, progress))
         };
         let (counters, mut watches, progress) = self.ledger.read_records(read).await?;
+        let catalog_time_ms = self.ledger.get_unix_time_ms();
         // The barrier follows the read, so this catalog is at least as new as that of the stored counts.
         let catalog = self.ledger.read_catalog().await?;
         for watch in Vec::from_iter(watches.extract_if(.., |watch| !is_after_removal(&catalog, &owner.name, watch.id)))
@@ -147,6 +155,7 @@ impl Watches {
             service: self,
             outages,
             catalog,
+            catalog_time_ms,
             owner,
             groups: groups.clone().unwrap_or_default(),
             inputs: Arc::default(),
@@ -168,6 +177,8 @@ impl Watches {
         }
         evaluation.load_inputs(&versions);
         evaluation.evaluate_watches().await?;
+        evaluation.record_delays(evaluated_time_ms);
+        evaluation.commit_changes().await?;
         let retry_times = evaluation.watches.iter().filter_map(|watch| watch.progress.get_retry_time());
         let retry_time = retry_times.chain(evaluation.has_work_left.then(Instant::now)).min();
         let watches = evaluation.watches.into_iter().map(|watch| (watch.id, watch.progress)).collect();
@@ -250,6 +261,7 @@ impl Evaluation<'_> {
             None => {
                 progress.inputs != current_inputs
                     || !status.is_active
+                    || status.has_unchecked_values
                     || status.error.is_some()
                     || status.warning.is_some()
             }

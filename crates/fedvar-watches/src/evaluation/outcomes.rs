@@ -1,7 +1,6 @@
 //! Turns the result of a batch into the progress and the status of its watches.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use fedvar_api::query::{QueryFailure, QueryRequest};
 use fedvar_protocol::catalog::Catalog;
@@ -12,9 +11,6 @@ use super::queries::BatchResult;
 use super::{Evaluation, Watch};
 use crate::batches::{Batch, depends_on_all_sites};
 use crate::progress::{SiteInputs, WatchInputs, get_site_inputs};
-
-/// A watch that waits this long for its turn at a site gets a warning. Another evaluation follows within 30 s.
-const MAX_SILENT_WAIT: Duration = Duration::from_secs(30);
 
 /// Returns the warning of a watch whose `sites` or `datasets` the catalog no longer has.
 fn check_selection(request: &QueryRequest, catalog: &Catalog) -> Option<QueryFailure> {
@@ -39,18 +35,12 @@ fn describe_gaps(watch: &Watch, request: &QueryRequest, result: &BatchResult) ->
     };
     let is_needed = |_, class| depends_on_all_sites(request) && class != FailureClass::Skipped;
     let is_slow = |number, class| class == FailureClass::Unfinished && watch.progress.get_unfinished_count(number) > 0;
-    let site_wait = watch.progress.site_wait.as_ref().filter(|_| watch.status.is_active);
     let (code, message) = if let Some(id) = find_site(&is_needed) {
         let message =
             format!("max_carrier_frequency needs all sites, so no site gives an event until site {id} answers");
         ("incomplete_sites", message)
     } else if let Some(id) = find_site(&is_slow) {
         ("incomplete_sites", format!("site {id} has repeatedly not answered in time, and gives no event until it does"))
-    } else if let Some((id, _)) = site_wait.filter(|(_, start_time)| start_time.elapsed() >= MAX_SILENT_WAIT) {
-        (
-            "incomplete_sites",
-            format!("the events of site {id} are late, because it is answering the owner's other watches"),
-        )
     } else {
         let id = result.unusable_ids.first()?;
         (
@@ -119,11 +109,30 @@ impl Evaluation<'_> {
                     (*stored, watch.is_changed) = (current.clone(), true);
                 }
             }
+            if result.needs_value_check {
+                watch.is_changed |= status.has_unchecked_values == result.has_all_answers();
+                status.has_unchecked_values = !result.has_all_answers();
+            }
+            self.has_work_left |= status.has_unchecked_values && result.has_all_answers();
             watch.is_changed |= is_active && !status.is_active;
             status.is_active |= is_active;
-            watch.is_unsettled = false;
+            (watch.is_unsettled, watch.is_delayed) = (false, !is_active);
+            if is_active && status.delay_start_ms.is_some() {
+                status.delay_start_ms = (result.inputs != self.inputs).then_some(result.catalog_time_ms);
+                watch.is_changed = true;
+            }
         }
         Ok(())
+    }
+
+    /// Gives each watch that this evaluation leaves unfinished a delay, from `start_ms` unless it has one.
+    pub(super) fn record_delays(&mut self, start_ms: u64) {
+        for Watch { status, progress, is_delayed, is_changed, .. } in &mut self.watches {
+            let is_delayed = *is_delayed || !progress.reserved_sites.is_empty();
+            if is_delayed != status.delay_start_ms.is_some() {
+                (status.delay_start_ms, *is_changed) = (is_delayed.then_some(start_ms), true);
+            }
+        }
     }
 
     /// `inputs` are those at which the batch's query has failed.
@@ -136,7 +145,7 @@ impl Evaluation<'_> {
         }
         for member in self.list_members(batch) {
             let watch = &mut self.watches[member.watch_index];
-            watch.progress.turn_time = Instant::now();
+            (watch.progress.turn_time, watch.is_delayed) = (Instant::now(), error.is_transient());
             watch.progress.failed_inputs = (!error.is_transient()).then(|| failed_inputs.clone());
             if !matches!(error.code, "busy" | "no_quorum") {
                 let failure = Some(error.clone().into());

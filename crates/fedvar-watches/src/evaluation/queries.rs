@@ -23,11 +23,14 @@ const TIMEOUT_FACTOR: u32 = 4;
 /// What a batch has of its due sites.
 #[derive(Default)]
 pub(super) struct BatchResult {
-    /// It and `inputs` are those of the evaluation that started the queries.
+    /// It, its time and `inputs` are those of the evaluation that started the queries.
     pub catalog: Arc<Catalog>,
+    pub catalog_time_ms: u64,
     /// By site number.
     pub inputs: Arc<[SiteInputs]>,
     pub sites: Vec<DueSite>,
+    /// The query checks the values of `people`, unless a site does not answer.
+    pub needs_value_check: bool,
     pub findings: Findings,
     /// By number, the sites whose counts stay as they are, each with its failure or with that of a site that it needs.
     pub unanswered_sites: BTreeMap<usize, FailureClass>,
@@ -45,6 +48,10 @@ impl BatchResult {
     /// Visits the due sites whose counts it replaces, unless they fail later.
     pub fn iter_answering_sites(&self) -> impl Iterator<Item = &DueSite> {
         self.sites.iter().filter(|site| !self.unanswered_sites.contains_key(&site.number))
+    }
+
+    pub fn has_all_answers(&self) -> bool {
+        self.unanswered_sites.is_empty() && self.unusable_ids.is_empty()
     }
 
     pub fn get_site_id(&self, number: usize) -> &Name {

@@ -98,24 +98,25 @@ impl Evaluation<'_> {
         }
     }
 
-    /// Returns the due sites of `batch` with the obstacle of each that is not to be asked now, and whether the query
-    /// checks the values of `people`.
-    fn select_sites(&mut self, batch: &Batch, request: &QueryRequest) -> (BatchResult, bool) {
+    /// Returns the due sites of `batch` with the obstacle of each that is not to be asked now.
+    fn select_sites(&mut self, batch: &Batch, request: &QueryRequest) -> BatchResult {
         let members = self.list_members(batch);
         let watch = &self.watches[members[0].watch_index];
         let (catalog, progress) = ((&*self.catalog, &self.groups[..]), &watch.progress);
         let mut sites = list_due_sites(request, &progress.inputs, &self.inputs, catalog);
         // A misspelled value fails a watch as it fails a query. Later, a value can vanish and return.
-        let checks_people_values = request.people.is_some() && !watch.status.has_answer();
-        let asks_all_sites =
-            (depends_on_all_sites(request) || checks_people_values) && sites.iter().any(|site| site.is_affected);
+        // If a site has missed the first check, that is repeated once the counts of all sites are current.
+        let repeats_value_check = watch.status.has_unchecked_values && sites.is_empty();
+        let needs_value_check = repeats_value_check || (request.people.is_some() && !watch.status.has_answer());
+        let asks_all_sites = repeats_value_check
+            || ((depends_on_all_sites(request) || needs_value_check) && sites.iter().any(|site| site.is_affected));
         if asks_all_sites {
             sites = list_due_sites(request, &WatchInputs::default(), &self.inputs, catalog);
         }
         let reserved_numbers =
             sites.iter().map(|site| site.number).filter(|number| progress.reserved_sites.contains(number));
         let mut obstacles = BTreeMap::from_iter(reserved_numbers.map(|number| (number, FailureClass::Skipped)));
-        let (mut awaited_site, mut needs_second_pass) = (None, false);
+        let (mut has_busy_site, mut needs_second_pass) = (false, false);
         let read_sites = sites.iter().filter(|site| !site.read_ids.is_empty());
         for number in read_sites.map(|site| site.number).filter(|number| !progress.reserved_sites.contains(number)) {
             let (SiteInputs { version, fingerprint, .. }, outages) = (&self.inputs[number], self.outages);
@@ -133,7 +134,7 @@ impl Evaluation<'_> {
             } else if usage.duration >= MAX_SITE_DURATION || usage.background_count >= MAX_SITE_BACKGROUND_COUNT {
                 // The end of a background read makes the owner due too.
                 self.has_work_left |= usage.background_count < MAX_SITE_BACKGROUND_COUNT;
-                awaited_site = Some(id.clone());
+                has_busy_site = true;
                 FailureClass::Skipped
             } else if can_omit && !outages.list_blocked_sites(std::slice::from_ref(id)).is_empty() {
                 FailureClass::Outage
@@ -142,36 +143,35 @@ impl Evaluation<'_> {
             };
             obstacles.insert(number, class);
         }
-        if asks_all_sites && (needs_second_pass || awaited_site.is_some()) {
+        if asks_all_sites && (needs_second_pass || has_busy_site) {
             sites.iter().for_each(|site| _ = obstacles.entry(site.number).or_insert(FailureClass::Skipped));
         }
         for member in members {
-            let watch = &mut self.watches[member.watch_index];
-            watch.needs_second_pass |= needs_second_pass;
-            if awaited_site.is_some() || !needs_second_pass {
-                let start_time = watch.progress.site_wait.take().map_or_else(Instant::now, |(_, time)| time);
-                watch.progress.site_wait = awaited_site.clone().map(|id| (id, start_time));
-            }
+            self.watches[member.watch_index].needs_second_pass |= needs_second_pass;
         }
-        let (catalog, inputs) = (self.catalog.clone(), self.inputs.clone());
-        let checks_people_values = checks_people_values && obstacles.is_empty();
-        (
-            BatchResult { catalog, inputs, sites, unanswered_sites: obstacles, ..BatchResult::default() },
-            checks_people_values,
-        )
+        let (catalog, catalog_time_ms, inputs) = (self.catalog.clone(), self.catalog_time_ms, self.inputs.clone());
+        BatchResult {
+            catalog,
+            catalog_time_ms,
+            inputs,
+            sites,
+            needs_value_check,
+            unanswered_sites: obstacles,
+            ..BatchResult::default()
+        }
     }
 
     /// Returns `None` if the read goes on in the background.
     pub(super) async fn read_sites(&mut self, batch: Batch) -> Option<(Batch, BatchResult)> {
         let request = batch.build_request();
-        let (result, checks_people_values) = self.select_sites(&batch, &request);
+        let result = self.select_sites(&batch, &request);
         let site_numbers = Vec::from_iter(result.iter_answering_sites().map(|site| site.number));
         let query = BatchQuery {
             service: self.service.clone(),
             principal: self.build_principal(),
             request,
             expected_variants: batch.list_unpinned_variants(),
-            checks_people_values,
+            checks_people_values: result.needs_value_check && result.has_all_answers(),
             failed_sites: self.watches[self.list_members(&batch)[0].watch_index].progress.failed_sites.clone(),
             result,
         };

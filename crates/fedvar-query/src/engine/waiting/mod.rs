@@ -13,7 +13,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_api::query::{QueryDocument, QueryRequest};
+use fedvar_api::query::{QueryDocument, QueryKind, QueryRequest};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::WorkClass;
@@ -237,6 +237,16 @@ impl QueryEngine {
         };
         let blocked_sites = if is_final { blocked_sites.final_round } else { blocked_sites.regular_round };
         let round = Round { timeout, remaining_time, is_final, blocked_sites, ..self.load_round(record).await? };
+        // The submission has reserved no rows.
+        if plan.echo.kind == QueryKind::Records
+            && let Err(error) = self.0.row_budget.check_amount(&record.owner, 1)
+        {
+            return if is_final {
+                self.fail_query(record, error).await.map(|_| RoundEnd::default())
+            } else {
+                Err(error)
+            };
+        }
         let query = self.create_running_query(record.id, stored_request, plan, age, permit);
         let round = query.round.get_or_init(|| round);
         let Some(registration) = self.register_query(&query) else { return Ok(RoundEnd::default()) };

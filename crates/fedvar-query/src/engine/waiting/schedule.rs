@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{BlockedSites, QueryEngine, RoundEnd};
 use crate::admission::PlanSize;
+use crate::budget::BUDGET_EXCEEDED_CODE;
 use crate::engine::takeover::{SCAN_INTERVAL_PER_QUERY, compute_age};
 use crate::request::get_waiting_timeout;
 use crate::{FailureClass, QueryError, SiteOutages, decode_request};
@@ -29,7 +30,7 @@ const MAX_LARGE_ROUND_COUNT: usize = 16;
 /// A query whose commit has failed leaves its entry texts for this long.
 const MAX_COMMIT_DURATION: Duration = Duration::from_secs(60);
 const MAX_TIMEOUT_FACTOR: u32 = 64;
-/// The interval between the rounds of a query that meets an unusable file doubles up to this many times.
+/// The interval between the rounds of a query that meets an unusable file or a used budget doubles up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 /// What other tasks share with the scheduler.
@@ -180,6 +181,7 @@ impl Queues {
             self.round_counts.remove(owner);
         }
         let Some(entry) = self.entries.get_mut(&id) else { return };
+        let is_over_budget = result.as_ref().is_err_and(|error| error.code == BUDGET_EXCEEDED_CODE);
         let end = result
             .inspect_err(|error| tracing::debug!(query_id = %id, %error, "a round will be repeated"))
             .unwrap_or_default();
@@ -187,7 +189,7 @@ impl Queues {
         let delay = (self.min_round_interval * (1 << entry.backoff_exponent)).max(end.failure_duration);
         let has_unusable_data = end.awaited_sites.values().any(|&class| class == FailureClass::UnusableData);
         entry.backoff_exponent =
-            if has_unusable_data { MAX_BACKOFF_EXPONENT.min(entry.backoff_exponent + 1) } else { 0 };
+            if has_unusable_data || is_over_budget { MAX_BACKOFF_EXPONENT.min(entry.backoff_exponent + 1) } else { 0 };
         entry.has_timed_out = end.has_timed_out;
         entry.timeout_factor = (entry.timeout_factor << u32::from(end.has_timed_out)).min(MAX_TIMEOUT_FACTOR);
         entry.awaited_sites = end.awaited_sites.into_keys().collect();
