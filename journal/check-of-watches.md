@@ -34,9 +34,8 @@ These were answered by reading, unless a test is named.
 | Other sites' new people make a variant rare. | Such a watch reads all sites. |
 | A deleted watch's evaluation goes on. | A background query ends with its last watch. |
 | Thousands of gene watches restart from the first, and 16 slow owners take every slot. | The longest waiting watch is first, and see watches-117. |
-| A waiting query keeps a part from stale data after a pause or a 403. | Not changed. A part is an answer that the site has given, and `data_age_s` has its age. |
+| A waiting query keeps a part from stale data after a pause or a 403. | Fixed later (watches-120). |
 
 ## Where the rule does not hold
 
 - A withdrawal alone gives `carriers` if it makes a variant rare or a value visible, and can give `possible_hit` after a new summary or a change of the leader (watches-116).
-- Over 64 long queries at a time can delay events without an error (watches-117).

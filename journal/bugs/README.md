@@ -374,6 +374,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [limits-109-progress-without-an-ended-task](limits-109-progress-without-an-ended-task.md): limits-109: the service's own load still made a healthy site incomplete
 - [limits-110-worker-memory-under-annotations](limits-110-worker-memory-under-annotations.md): limits-110: many annotations took a worker past its sizing
 - [limits-111-budgets-of-waiting-queries-and-watches](limits-111-budgets-of-waiting-queries-and-watches.md): limits-111: waiting queries and watches passed the hourly budgets
+- [limits-112-replacement-in-an-extended-timeout](limits-112-replacement-in-an-extended-timeout.md): limits-112: two registrations in an overload made a healthy site incomplete
 - [loss-1-append-after-rewrite](loss-1-append-after-rewrite.md): An append after a rewrite damaged every copy of a segment
 - [loss-2-read-errors](loss-2-read-errors.md): Read errors deleted intact results, and other errors went unnoticed
 - [loss-3-large-backup](loss-3-large-backup.md): A large backup could not be restored
@@ -491,4 +492,5 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [watches-117-long-evaluation-delays-others](watches-117-long-evaluation-delays-others.md): watches-117: one long evaluation delayed all of its owner's events
 - [watches-118-false-error-after-a-withdrawal](watches-118-false-error-after-a-withdrawal.md): A withdrawal alone gives a watch a false error (open)
 - [watches-119-two-silent-misses](watches-119-two-silent-misses.md): A watch missed a withheld carrier, and one who replaced another after a removal
+- [watches-120-stale-part](watches-120-stale-part.md): watches-120: a waiting query kept stale data after its site was paused
 - [watches-121-unchecked-values](watches-121-unchecked-values.md): watches-121: a misspelled value gave no error if a site was down at the watch's creation

@@ -7,7 +7,7 @@ import pytest
 import urllib3
 from support.beacon import query_variants
 from support.federation import format_snv, start_federation
-from support.polling import wait_until
+from support.polling import poll_condition, wait_until
 
 VARIANT = "chr1:100:A:G"
 TTL_S = 2
@@ -93,6 +93,32 @@ def test_data_in_memory_answers_during_an_outage(federation, fault):
     federation.clear_fault()
     wait_until(lambda: (document := run_query(federation))["state"] == "complete" and not document["stale_sites"])
     wait_until(lambda: get_health(federation) == "healthy")
+
+
+def test_waiting_query_keeps_no_stale_data_after_a_pause(federation):
+    def get_document():
+        return service.send_request("GET", f"/v1/queries/{query_id}").json()
+
+    def has_answered(site_id):
+        return any((site["id"], site["state"]) == (site_id, "complete") for site in get_document()["sites"])
+
+    service = federation.service
+    assert start_outage(federation)[0]["stale_sites"]
+    with federation.start_site("b"):
+        federation.add_dataset(federation.write_vcf("other", "Q", [format_snv(100)]), dataset_id="other", site_id="b")
+        service.administer("PATCH", "/v1/sites/b", {"paused": True})
+        body = {"kind": "count", "assembly": "GRCh38", "variant": VARIANT, "wait_for_sites": True}
+        query_id = service.send_request("POST", "/v1/queries?wait=0", body).json()["id"]
+        # The first round meets the stale data meanwhile.
+        poll_condition(lambda: has_answered("a"), 5)
+        update_site(federation, paused=True)
+        service.administer("PATCH", "/v1/sites/b", {"paused": False})
+        wait_until(lambda: has_answered("b"))
+        assert not has_answered("a")
+        federation.clear_fault()
+        update_site(federation, paused=False)
+        wait_until(lambda: get_document()["state"] == "complete")
+        assert (get_document()["result"]["carrier_count"], get_document()["stale_sites"]) == (3, [])
 
 
 def test_idle_hot_block_does_not_make_a_healthy_site_stale(federation):

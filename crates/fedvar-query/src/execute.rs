@@ -423,7 +423,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             let now = Instant::now();
             if !self.merger.is_finished()
                 && now + self.row_buffer.estimate_merge_duration().min(max_merge_reserve) >= self.deadline
-                && !self.extend_timeout(permit)
+                && !self.extend_timeout(permit, false)
             {
                 self.fail_unfinished_sites();
             }
@@ -444,6 +444,10 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 self.wait_for_events(&mut events).await;
                 // The next plan can reuse the outputs that arrive together with a retirement.
                 events.sort_by_key(|event| matches!(event, Event::DatasetRetired { .. }));
+                if matches!(events.last(), Some(Event::DatasetRetired { .. })) && self.is_too_late_to_plan_again() {
+                    // An extended timeout is always within one step of its end.
+                    self.extend_timeout(permit, !permit.get_timeout_extension().is_zero());
+                }
                 events.drain(..).try_for_each(|event| self.handle_event(event))?;
                 continue;
             }
@@ -601,12 +605,13 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         }
     }
 
-    /// Returns false unless the service's own load delays an unfinished site, and the timeout can still grow.
-    fn extend_timeout(&mut self, permit: &AdmissionPermit) -> bool {
+    /// Returns false unless the timeout can still grow, and the service's own load delays an unfinished site or
+    /// `was_delayed` is set.
+    fn extend_timeout(&mut self, permit: &AdmissionPermit, was_delayed: bool) -> bool {
         let is_delayed =
             |index| self.merger.count_missing_tasks(index) > 0 && self.dispatcher.is_delayed_by_load(index);
         let is_extended = permit.get_timeout_extension() < self.dispatcher.get_max_timeout_extension()
-            && (0..self.plan.sites.len()).any(is_delayed);
+            && (was_delayed || (0..self.plan.sites.len()).any(is_delayed));
         if is_extended {
             permit.extend_timeout(TIMEOUT_EXTENSION_STEP);
             self.deadline += TIMEOUT_EXTENSION_STEP;

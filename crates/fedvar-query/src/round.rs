@@ -135,13 +135,16 @@ impl Pass<'_> {
     }
 
     /// Returns the indexes of the complete sites that have no part. While a site is open, it looks only now and then.
+    ///
+    /// Stale data gives no part, because a pause or a refusal by its site must end its use.
     pub fn list_new_sites(&mut self, merger: &Merger) -> Vec<usize> {
         if !merger.is_finished() && Instant::now() < self.next_record_time {
             return Vec::new();
         }
         self.next_record_time = Instant::now() + PART_STORE_INTERVAL / 2;
         let is_new = |&index: &usize| !self.has_part[index] && !self.plan.sites[index].tasks.is_empty();
-        (0..self.plan.sites.len()).filter(is_new).filter(|&index| merger.is_complete(index)).collect()
+        let is_current = |&index: &usize| merger.is_complete(index) && !merger.is_stale(index);
+        (0..self.plan.sites.len()).filter(is_new).filter(is_current).collect()
     }
 
     /// Keeps the part of a complete site, whose rows are in memory.

@@ -134,11 +134,11 @@ impl<'a> SiteBuilder<'a> {
 
     fn build_complete_site(&self, site_index: usize) -> SiteAnswer {
         let (plan, planned) = (self.plan, &self.plan.sites[site_index]);
-        let (data_age_ms, total_age_ms) = self.merger.compute_data_ages(site_index);
+        let total_age_ms = self.merger.compute_data_ages(site_index).1;
         let mut site = SiteAnswer {
             id: planned.site.id.clone(),
             data_age_s: total_age_ms / 1000,
-            is_stale: planned.site.stale_if_error_ms > 0 && data_age_ms > planned.site.cache_ttl_ms,
+            is_stale: self.merger.is_stale(site_index),
             totals: self.sum_totals(planned.datasets.clone()).map(Into::into),
             ..SiteAnswer::default()
         };

@@ -197,6 +197,12 @@ impl<'a> Merger<'a> {
         })
     }
 
+    /// Returns whether some of a site's data was past `cache_ttl_s`, and used under `stale_if_error_s`.
+    pub fn is_stale(&self, site_index: usize) -> bool {
+        let site = &self.plan.sites[site_index].site;
+        site.stale_if_error_ms > 0 && self.compute_data_ages(site_index).0 > site.cache_ttl_ms
+    }
+
     fn close_dataset(&mut self, dataset_index: usize) -> Option<&mut DatasetTotals> {
         if !self.is_open(dataset_index) {
             return None;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fedvar_api::query::QueryState;
 use fedvar_protocol::catalog::{CatalogChange, Token};
 use fedvar_protocol::monitoring::SiteCondition;
-use fedvar_protocol::task::Operation;
+use fedvar_protocol::task::{Operation, TaskError, WorkerFailure};
 use fedvar_query::QueryError;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -192,6 +192,25 @@ async fn queue_of_bulk_reads_extends_only_the_timeout_of_a_large_query() {
     assert_eq!(cluster.run_query(build_request()).await["state"], "partial");
     let id = cluster.start_query(json!({"kind": "count", "region": "chr1"})).await;
     assert_eq!(cluster.get_document(&id, Duration::from_secs(800)).await["state"], "complete");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_during_an_extended_timeout_is_planned_again() {
+    let condition = SiteCondition { is_backlogged: true, is_advancing: true, ..SiteCondition::default() };
+    let (cluster, start_time) = (start_with_long_tasks(0, condition).await, Instant::now());
+    cluster.set_reaction(move |_, site, _| match site {
+        "s0" if start_time.elapsed() < Duration::from_secs(18) => {
+            Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded))
+        }
+        _ => ANSWER,
+    });
+    let id = cluster.start_query(json!({"kind": "count", "variant": "1:100:A:G"})).await;
+    sleep(Duration::from_secs(15)).await;
+    for (id, site) in [("added", "s1"), ("d0", "s0")] {
+        cluster.register_dataset(ModelDataset::new(id, site, vec![Record::parse("1:100:A:G", "01")])).await;
+    }
+    let expected = json!({"state": "complete", "result": {"carrier_count": 4}});
+    assert_includes(&cluster.get_document(&id, LONG_WAIT).await, expected);
 }
 
 #[tokio::test(start_paused = true)]
