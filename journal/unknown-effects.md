@@ -33,7 +33,7 @@ As a condition, it hid each deletion of unknown effect. Widening the types would
 | --- | --- |
 | A protein target beside a splice site SNV, or a deletion of the whole gene | The first changes no codon, and splicing is taken to stay as annotated. The second gives no protein. |
 | A missense target beside a symbolic allele | No caller writes a substitution so, and every large cohort has a CNV over most codons. |
-| `lof` beside a breakend in an intron | Introns would have to be read, and each unpaired breakend of a short intronic event would make the gene inconclusive. |
+| `lof` beside a junction within one intron | It leaves the exons as they are. At first every intronic breakend was here, which [was wrong](bugs/targets-124-translocation-in-an-intron.md). |
 | `G34R` beside p.Gly35Arg | The legacy numbering of histones has no mark in the text. Where the residue differs, the target is refused. |
 
 `F5 G1691A` is still read as a protein change if that residue fits. Refusing each target whose letters are bases and fit the `c.` position too would refuse a quarter of names such as `BRAF G469A`.

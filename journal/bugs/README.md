@@ -473,6 +473,9 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [targets-121-frameshift-beyond-a-deletion](targets-121-frameshift-beyond-a-deletion.md): A frameshift was "absent" if its caller wrote a long in-frame deletion and an insertion
 - [targets-122-uncalled-segments](targets-122-uncalled-segments.md): A deletion in segments without any call was "absent" under a size filter
 - [targets-123-gene-only-on-y](targets-123-gene-only-on-y.md): A region ignored a pseudoautosomal gene that is annotated only on Y
+- [targets-124-translocation-in-an-intron](targets-124-translocation-in-an-intron.md): `lof` was "absent" beside a translocation that cuts the gene
+- [targets-125-splice-region-with-feature](targets-125-splice-region-with-feature.md): A splice region variant was "absent" with `feature`
+- [targets-126-value-in-another-letter-case](targets-126-value-in-another-letter-case.md): `status=affected` was "absent" beside a carrier with `Affected`
 - [watches-101-uncounted-hits](watches-101-uncounted-hits.md): watches-101: no event for a hit without a count, or for a possible hit
 - [watches-102-first-answer](watches-102-first-answer.md): watches-102: a site's first answer never gave an event
 - [watches-103-outdated-counts](watches-103-outdated-counts.md): watches-103: an outdated count hid a new carrier, or gave a false event

@@ -33,4 +33,10 @@ that the query does not consult. So a rule either treats them alike, or learns a
 
 An admin who declares the column publishes its values, and each typing error is then refused without a read.
 
-`test_value_of_only_an_unselected_dataset_is_answered` requires the answer, and `test_mistyped_value_is_refused_beside_an_unselected_dataset` is expected to fail.
+A second reading looked for a fifth option, and found that none can exist. A fix must refuse `cse` and answer `case`, although the two requests and all consulted data are the same up to that word. Its result then depends on the
+unselected sheet, however it learns of it: one query for each guess would list the values of a dataset that the answer names as unconsulted, without a record in its site's audit log. So the fix would itself be a leak.
+Guessing from the spelling does not escape this: `BRCA2` is one edit from `BRCA1`, and `type_2` from `type_1`.
+No answer is wrong meanwhile. A required value that nobody has selects nobody, which is never "absent", and an excluded one excludes nobody, which is true of the consulted people.
+
+The case is therefore among those without a fix, and no longer a known issue. `test_value_of_only_an_unselected_dataset_is_answered` requires the answer, and
+`test_answer_does_not_show_whether_an_unselected_dataset_has_a_value` that both words get the same one. It replaces the test that was expected to fail.

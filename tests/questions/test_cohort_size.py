@@ -5,7 +5,6 @@ import random
 
 import pytest
 from support.federation import format_snv, start_federation
-from support.known_bugs import check_promise
 
 COLUMNS = ["status", "sex", "ancestry"]
 SHEET_OPTIONS = ["--samples", "samples.tsv", "--queryable-columns", ",".join(COLUMNS)]
@@ -211,10 +210,11 @@ def test_value_of_only_an_unselected_dataset_is_answered(tmp_path):
     assert query_beside_other_dataset(tmp_path, "case")["result"]["verdict_reasons"] == ["no_genotypes"]
 
 
-@pytest.mark.known_bug("targets-112", "an unselected dataset may have the value, and is not read")
-def test_mistyped_value_is_refused_beside_an_unselected_dataset(tmp_path):
-    document = query_beside_other_dataset(tmp_path, "contrl")
-    check_promise(document.get("error", {}).get("code") == "unknown_value", document)
+def test_answer_does_not_show_whether_an_unselected_dataset_has_a_value(tmp_path_factory):
+    """A refusal of only the mistyped value would disclose a cell of a sheet that the query does not consult."""
+    right, mistyped = (query_beside_other_dataset(tmp_path_factory.mktemp(value), value) for value in ("case", "cse"))
+    assert right["result"] == mistyped["result"]
+    assert mistyped["result"]["verdict"] == "inconclusive"
 
 
 def list_group_sizes(federation, variant, field="sample_count"):

@@ -148,6 +148,18 @@ def test_carrier_with_a_missing_value_or_an_obsolete_term_is_not_absent(federati
     assert list_carriers(federation, {"hpo": [SEIZURE]}) == [1, 2]
 
 
+def test_carrier_with_another_letter_case_in_an_undeclared_column_is_not_absent(federation):
+    declare_columns(federation)
+    federation.run_command("column", "remove", "status")
+    rows = [f"{status} 50 {SEIZURE} G40" for status in ("Affected", "affected", "unaffected")]
+    register_rows(federation, rows, "--min-cohort-size=1")
+    for status, expected in [(["affected"], ["unknown_values"]), (["unaffected"], [])]:
+        result = federation.get_result(variant="chr1:100:A:G", people={"status": status})
+        assert result.get("verdict_reasons", []) == expected
+    assert list_carriers(federation, {"status": ["affected"]}) == [1]
+    assert list_carriers(federation, {"status": ["Affected", "affected"]}) == [0, 1]
+
+
 def test_groups_have_the_declared_spelling(declared):
     assert count_groups(declared, "status") == {"affected": 4, "unaffected": 1, None: 1}
     assert count_groups(declared, "hpo") == dict.fromkeys(

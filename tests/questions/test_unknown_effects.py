@@ -12,6 +12,7 @@ from support.genes import (
     register_records,
     write_sequences,
 )
+from support.sources import register_source
 
 LOSS = {"consequences": ["lof"]}
 OPTIONAL_PARTS = [*CODING_PARTS[:2], OPTIONAL_EXON, CODING_PARTS[2]]
@@ -310,3 +311,112 @@ def test_pseudoautosomal_gene_that_is_annotated_only_on_y_counts_in_a_region(fed
     for region in ("chrX", y_gene.format_region()):
         rows = federation.get_result(kind="records", assembly="GRCh37", region=region, filter=LOSS)["records"]
         assert [(row["gene"], row["hgvs_p"]) for row in rows] == [("GENE1", "p.Gln30Ter")]
+
+
+@each_strand
+def test_translocation_in_an_intron_is_related_to_a_loss_of_function(federation, strand):
+    gene = Gene(strand, CODONS)
+    parts = [*CODING_PARTS[:2], (4001, 4150)]
+    gene.bases = gene.bases[:3998] + gene.bases[998:1150] + gene.bases[4150:]
+    lines = [gene.format_gene(), *gene.format_transcript(attributes=";tag=MANE_Select", parts=parts)]
+    register_genes(federation, [gene, Gene(contig="chr2")], lines)
+    utr, first, near, far, flank = (gene.orient_span(base, base)[0] for base in (170, 1500, 1700, 3500, 6000))
+
+    def format_breakend(position, alternate, info=".", contig="chr1", calls="0/1"):
+        return f"{contig} {position} . N {alternate} . PASS {info} GT {calls}"
+
+    def format_deletion(*positions):
+        start, end = sorted(positions)
+        return [format_breakend(start, f"N[chr1:{end}["), format_breakend(end, f"]chr1:{start}]N")]
+
+    mate = format_breakend(near, f"]chr1:{first}]N", contig="chr2")
+    for records, expected in [
+        ([format_breakend(first, f"N[chr2:{near}["), mate], "inconclusive"),
+        ([mate], "inconclusive"),
+        ([format_breakend(near, "<BND>", f"CHR2=chr1;POS2={first}", "chr2")], "inconclusive"),
+        ([format_breakend(first, "N.")], "inconclusive"),
+        ([format_breakend(utr, "N[chr2:500[")], "inconclusive"),
+        ([format_breakend(flank, "N[chr2:500[")], "absent"),
+        ([format_breakend(first, "N[chr2:500[", calls="0/0")], "absent"),
+        (format_deletion(first, near), "absent"),
+        (format_deletion(first, far), "absent"),
+        (format_deletion(first, far)[:1], "absent"),
+    ]:
+        records = sorted([*records, format_distant_snv(gene)], key=lambda line: (line[:4], int(line.split()[1])))
+        name = federation.write_vcf("lab", "P1", records)
+        federation.write_table("files.tsv", name)
+        for arguments in ([name], ["--manifest", "files.tsv", "--output", "summary"]):
+            federation.run_command("summarize", *arguments, "--reference", "GRCh38.fa")
+        for source in ([name], [name, "--summaries"], ["--summary", "summary"]):
+            assert register_source(federation, source).returncode == 0
+            for kind in ("exists", "count", "records"):
+                assert get_verdict(federation, kind=kind, gene="GENE1", filter=LOSS) == expected, (records, source)
+        assert get_verdict(federation, gene="GENE1", filter={"consequences": ["stop_gained"]}) == "absent"
+
+
+@each_strand
+def test_translocation_meets_the_other_conditions_of_a_loss_of_function(federation, strand):
+    gene = Gene(strand, CODONS)
+    register_genes(federation, [gene, Gene(contig="chr2")], gene.format_annotation())
+    names = " ".join(f"P{index}" for index in range(10))
+    federation.write_table("people.tsv", "sample name", *(f"{name} {name}" for name in names.split()))
+    options = ["--samples", "people.tsv", "--queryable-columns", "name", "--min-cohort-size", 1, "--replace"]
+    for base in (170, 500):
+        position = gene.orient_span(base, base)[0]
+        breakend = f"chr1 {position} . N N[chr2:500[ . PASS . GT {'0/1 ' * 3}{' '.join(['0/0'] * 7)}"
+        records = sorted(
+            [breakend, format_distant_snv(gene, "0/1" + " 0/0" * 9)], key=lambda line: int(line.split()[1])
+        )
+        federation.add_dataset(federation.write_vcf("lab", names, records), *options)
+        for request, expected in [
+            ({"filter": LOSS | {"max_carrier_frequency": 0.3}}, "inconclusive"),
+            ({"filter": LOSS | {"max_carrier_frequency": 0.2}}, "absent"),
+            ({"filter": LOSS | {"variant_types": ["SNV"]}}, "absent"),
+            ({"filter": LOSS, "people": {"name": ["P2"]}}, "inconclusive"),
+            ({"filter": LOSS, "people": {"name": ["P3"]}}, "absent"),
+            ({"filter": LOSS, "min_dosage": 2}, "inconclusive"),
+            ({"filter": LOSS, "region": gene.format_region(150, 550), "gene": None}, "inconclusive"),
+            ({"filter": LOSS, "region": gene.format_region(550, 2000), "gene": None}, "absent"),
+        ]:
+            assert get_verdict(federation, **{"gene": "GENE1"} | request) == expected, (base, request)
+
+
+def test_caller_of_insertions_is_no_witness_for_a_deleted_transcript(federation):
+    gene = Gene()
+    register_genes(federation, [gene], gene.format_annotation())
+    filters = [{"consequences": [term]} for term in ("transcript_ablation", "feature_truncation")]
+    path = federation.write_vcf("lab", "P1", [gene.format_record(3000, 0, "<INS>")])
+    for variant_types, expected in [("INS", "inconclusive"), ("INS,DEL", "absent")]:
+        federation.add_dataset(path, "--variant-types", variant_types)
+        assert {get_verdict(federation, gene="GENE1", filter=each) for each in filters} == {expected}
+
+
+@each_strand
+def test_splice_terms_pad_a_feature_by_their_own_bases(federation, strand):
+    gene = Gene(strand, CODONS)
+    register_genes(federation, [gene], gene.format_annotation())
+    donor, acceptor = CODING_PARTS[0][1], CODING_PARTS[1][0]
+    for term, position, padding in [
+        ("splice_donor_variant", donor + 2, 2),
+        ("splice_donor_5th_base_variant", donor + 5, 5),
+        ("splice_donor_region_variant", donor + 6, 6),
+        ("splice_region_variant", donor + 8, 8),
+        ("splice_region_variant", acceptor - 8, 8),
+        ("splice_polypyrimidine_tract_variant", acceptor - 17, 17),
+    ]:
+        register_records(federation, [gene.format_record(position, 1, "AC"[gene.bases[position - 1] == "A"])])
+        for feature, terms in [("exon", [term]), ("cds", ["lof", term])]:
+            document = federation.run_query(gene="GENE1", feature=feature, filter={"consequences": terms})
+            assert (document["result"]["verdict"], document["query"]["padding"]) == ("present", padding), terms
+
+
+@each_strand
+def test_incomplete_last_codon_is_related_to_a_stop_only_if_it_can_become_one(federation, strand):
+    """The second transcript ends after the first two bases of codon 60."""
+    gene = Gene(strand, CODONS | {60: "CAC"})
+    parts = [CODING_PARTS[0], (CODING_PARTS[1][0], gene.map_codon(60) + 1)]
+    lines = gene.format_transcript("NM_2.1", ";tag=cds_end_NF", parts, utr_length=0)
+    register_genes(federation, [gene], gene.format_annotation() + lines)
+    for offset, base, expected in [(0, "T", "inconclusive"), (0, "G", "absent"), (1, "G", "absent")]:
+        register_records(federation, [gene.format_record(gene.map_codon(60) + offset, 1, base)])
+        assert get_verdict(federation, gene="GENE1", filter=LOSS) == expected, (offset, base)

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use fedvar_genome::ambiguity::compute_certain_interval;
 use fedvar_genome::haplotype::VariantCondition;
-use fedvar_genome::interval::{Interval, MAX_POSITION, intersect_intervals, merge_intervals, overlaps_any};
+use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals, overlaps_any};
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::{Variant, VariantAttributes};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::change::{Agreement, ProteinChange};
 use crate::edit::{Edit, touches_site};
 use crate::effect::Effect;
-use crate::model::{FLANK_LENGTH, TranscriptModel};
+use crate::model::{FLANK_LENGTH, TranscriptModel, compute_splice_padding};
 use crate::protein_edit::{CodingEffect, ProteinEdit};
 use crate::protein_target::ProteinTarget;
 use crate::residue::GeneticCode;
@@ -54,6 +54,8 @@ pub struct ConsequenceFilter {
     target_intervals: Option<Vec<Interval>>,
     /// The sorted bases before `target_intervals` that are searched only for a symbolic insertion after them.
     anchor_positions: Vec<u64>,
+    /// The sorted intervals that are searched only for breakends, each after the searched position whose task does that.
+    breakend_intervals: Vec<(u64, Interval)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,6 +108,16 @@ impl Condition {
 
     pub fn keeps_intergenic(&self) -> bool {
         self.terms.contains(Intergenic) && self.protein_change.is_none()
+    }
+
+    /// Returns whether only a deletion or a duplication meets it for certain.
+    pub fn requires_copy_number_change(&self) -> bool {
+        (TranscriptAblation | TranscriptAmplification | FeatureTruncation).is_superset(self.terms)
+    }
+
+    /// Returns how far its splice terms reach into an intron, if it has any.
+    pub fn compute_splice_padding(&self) -> Option<u32> {
+        compute_splice_padding(self.terms).filter(|_| self.protein_change.is_none())
     }
 
     /// Returns whether a symbolic insertion just before an exon can meet it, and is outside the bases of its terms.
@@ -301,6 +313,7 @@ impl ConsequenceFilter {
             last_position: MAX_POSITION,
             target_intervals: None,
             anchor_positions: Vec::new(),
+            breakend_intervals: Vec::new(),
         }
     }
 
@@ -319,7 +332,39 @@ impl ConsequenceFilter {
         self.required_intervals = intersect_intervals(regions, &self.required_intervals);
         intervals.extend(target_intervals.iter().chain(&anchors));
         self.target_intervals = Some(target_intervals);
-        merge_intervals(intervals)
+        let intervals = merge_intervals(intervals);
+        let skipped_intervals = intersect_intervals(regions, &complement(&intervals));
+        let add_position = |skipped: Interval| {
+            let next = intervals.get(intervals.partition_point(|interval| interval.start < skipped.start));
+            Some((next.map(|next| next.start).or(intervals.last().map(|last| last.end))?, skipped))
+        };
+        let skipped_intervals = intersect_intervals(&skipped_intervals, &self.list_truncation_intervals());
+        self.breakend_intervals = skipped_intervals.into_iter().filter_map(add_position).collect();
+        intervals
+    }
+
+    /// Returns the sorted bases at which a translocation can meet the condition: it separates coding bases from the
+    /// start of their transcript.
+    fn list_truncation_intervals(&self) -> Vec<Interval> {
+        if self.is_protein_target() || !self.condition.terms.contains(FeatureTruncation) {
+            return Vec::new();
+        }
+        let intervals = self.transcripts.iter().filter_map(|FilterTranscript { transcript, .. }| {
+            let start = if transcript.is_reverse { transcript.get_span().end } else { transcript.get_span().start };
+            Some(transcript.coding_span?.enclose(Interval::new(start, start)))
+        });
+        merge_intervals(intervals.collect())
+    }
+
+    fn select_breakend_intervals(&self, interval: Interval) -> &[(u64, Interval)] {
+        let [start, end] = [interval.start, interval.end + 1]
+            .map(|bound| self.breakend_intervals.partition_point(|&(position, _)| position < bound));
+        &self.breakend_intervals[start..end]
+    }
+
+    /// Yields the introns and UTRs that the task of the searched `interval` also searches, for breakends alone.
+    pub fn list_breakend_intervals(&self, interval: Interval) -> impl Iterator<Item = Interval> {
+        self.select_breakend_intervals(interval).iter().map(|&(_, interval)| interval)
     }
 
     /// Returns `None` before [`Self::restrict_to_regions`], and for a selected interval that has no other base.
@@ -375,6 +420,7 @@ impl ConsequenceFilter {
             last_position,
             target_intervals,
             anchor_positions: self.anchor_positions[first_anchor..end_anchor].to_vec(),
+            breakend_intervals: self.select_breakend_intervals(interval).to_vec(),
         }
     }
 

@@ -42,5 +42,5 @@ pub use effect::Effect;
 pub use filter::{Condition, ConsequenceFilter, FilterParts, Match};
 pub use model::{FLANK_LENGTH, TranscriptModel};
 pub use residue::GeneticCode;
-pub use term::{Consequence, ConsequenceSet, LOSS_OF_FUNCTION, SPLICE_SITE, UnknownConsequence, parse_consequences};
+pub use term::{Consequence, ConsequenceSet, LOSS_OF_FUNCTION, UnknownConsequence, parse_consequences};
 pub use translation::TranslationError;

@@ -60,6 +60,13 @@ fn list_intron_sites(Range { start, end }: Span) -> [(Consequence, Span); 8] {
     ]
 }
 
+/// Returns the bases at an intron's ends that hold the sites of the splice terms among `terms`.
+pub(crate) fn compute_splice_padding(terms: ConsequenceSet) -> Option<u32> {
+    let intron = 0..2 * SPLICE_INTRON_LENGTH;
+    let sites = list_intron_sites(intron.clone()).into_iter().filter(|(term, _)| (terms - Intron).contains(*term));
+    sites.map(|(_, site)| site.end.min(intron.end - site.start) as u32).max()
+}
+
 impl TranscriptModel {
     /// `sequence` is the transcript's contig.
     pub fn new(

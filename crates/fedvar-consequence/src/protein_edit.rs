@@ -158,7 +158,15 @@ impl Translation {
         };
         if !self.has_stop() && offsets.end.max(offsets.start + 1) > 3 * protein.len() {
             let terms = IncompleteTerminalCodon | CodingSequence;
-            return CodingEffect { terms, possible_terms: length_terms | CODON_CHANGE, protein_edit: None };
+            let mut possible_terms = length_terms | CODON_CHANGE;
+            if length_change == 0 && offsets.start >= 3 * protein.len() {
+                let suffix = self.bases.get(offsets.end..).unwrap_or_default();
+                let known_bases = [&self.bases[3 * protein.len()..offsets.start], inserted, suffix].concat();
+                if !self.code.can_start_stop_codon(&known_bases) {
+                    possible_terms -= StopGained;
+                }
+            }
+            return CodingEffect { terms, possible_terms, protein_edit: None };
         }
         let suffix = self.bases.get(offsets.end..).unwrap_or_default();
         let bases = self.bases[3 * codons.start..offsets.start].iter().chain(inserted).chain(suffix).copied();

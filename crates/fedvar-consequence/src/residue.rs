@@ -42,6 +42,14 @@ impl GeneticCode {
                 && translate_codon(old_codon) == translate_codon(new_codon)
     }
 
+    /// Returns whether further bases can complete the first codon of `bases` to a stop.
+    pub(crate) fn can_start_stop_codon(self, bases: &[u8]) -> bool {
+        let mut endings = b"ACGT".iter().flat_map(|&first| b"ACGT".map(|second| [first, second]));
+        endings.any(|ending| {
+            matches!(self.translate_bases(bases.iter().copied().chain(ending)).next(), None | Some(STOP | UNKNOWN))
+        })
+    }
+
     /// Yields the residue of each whole codon of `bases`.
     pub(crate) fn translate_bases(
         self,

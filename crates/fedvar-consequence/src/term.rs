@@ -61,7 +61,7 @@ pub type ConsequenceSet = EnumSet<Consequence>;
 /// `lof`. Only a deletion of coding sequence is a [`FeatureTruncation`].
 pub const LOSS_OF_FUNCTION: ConsequenceSet =
     enum_set!(TranscriptAblation | SpliceAcceptor | SpliceDonor | StopGained | Frameshift | FeatureTruncation);
-pub const SPLICE_SITE: ConsequenceSet = enum_set!(SpliceAcceptor | SpliceDonor);
+pub(crate) const SPLICE_SITE: ConsequenceSet = enum_set!(SpliceAcceptor | SpliceDonor);
 pub(crate) const SPLICE_REGION: ConsequenceSet = enum_set!(SpliceRegion | SpliceDonorFifthBase | SpliceDonorRegion);
 /// The terms of a substitution of coding bases.
 pub(crate) const CODON_CHANGE: ConsequenceSet =

@@ -3,13 +3,14 @@
 use fedvar_consequence::{ConsequenceFilter, Match};
 use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage_class::CoverageClass;
 use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::haplotype::list_short_changes;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{VariantMatcher, find_stated_end};
 use fedvar_genome::misreading::Misreading;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
-use fedvar_genome::possible_interval::PossibleInterval;
+use fedvar_genome::possible_interval::{Placement, PossibleInterval};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use serde::{Deserialize, Serialize};
@@ -258,6 +259,10 @@ pub struct EvaluationOptions {
     /// Only beside `filter`: an existence test returns only [`crate::RegionAnswer::segments`]. A worker sets it.
     #[serde(skip)]
     pub lists_segments: bool,
+    /// Only beside `filter`: an existence test returns only the breakends that can be translocations, as possible
+    /// intervals or as their reason. A worker sets it.
+    #[serde(skip)]
+    pub searches_breakends: bool,
 }
 
 impl EvaluationOptions {
@@ -295,6 +300,7 @@ impl EvaluationOptions {
             skips_witnesses: _,
             counts_crossing_alleles: _,
             lists_segments: _,
+            searches_breakends: _,
         } = self;
         filter.is_none()
             && consequences.is_none()
@@ -388,6 +394,7 @@ impl EvaluationOptions {
         let reach =
             possible.interval.extend_right(possible.types.contains(VariantClass::SymbolicInsertion.into()).into());
         possible.interval.end >= self.min_end
+            && (!self.searches_breakends || matches!(possible.placement, Placement::Mate(_)))
             && self.consequences.as_ref().is_none_or(|filter| filter.overlaps_target(reach))
             && self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))
             && (self.excluded_variants.is_empty()
@@ -409,6 +416,11 @@ impl EvaluationOptions {
     /// Returns the types whose genotypes support "absent" in a region. Structural calls show nothing about small variants.
     pub(crate) fn get_supporting_types(&self) -> TypeSet {
         let types = self.get_types();
+        if self.consequences.as_ref().is_some_and(|filter| filter.get_condition().requires_copy_number_change()) {
+            // Another type can only be related, so a caller of insertions shows nothing either.
+            let change_types = types.intersect(CoverageClass::CopyNumber.get_types());
+            return if change_types == TypeSet::NONE { types } else { change_types };
+        }
         if types.overlaps(TypeSet::SMALL) { types.intersect(TypeSet::SMALL) } else { types }
     }
 }

@@ -40,6 +40,7 @@ impl EvaluationOptions {
             skips_witnesses: _,
             counts_crossing_alleles: _,
             lists_segments: _,
+            searches_breakends: _,
         } = self;
         if *calls != CallFilter::All || *min_dosage > 1 {
             return Err(Unsupported);
@@ -72,6 +73,7 @@ impl EvaluationOptions {
             skips_witnesses: _,
             counts_crossing_alleles: _,
             lists_segments: _,
+            searches_breakends: _,
         } = self;
         if *calls == CallFilter::All { Ok(()) } else { Err(Unsupported) }
     }

@@ -1,5 +1,7 @@
 //! A query's condition on one column, in three-valued logic.
 
+use std::collections::BTreeSet;
+
 use ordered_float::OrderedFloat;
 use serde::{Deserialize, Serialize};
 
@@ -89,12 +91,17 @@ fn has_any_value(column: &Column, values: &[String]) -> Vec<Truth> {
     if values.is_empty() {
         return vec![Truth::False; column.cells.len()];
     }
+    let lowercase_values = BTreeSet::from_iter(values.iter().map(|value| value.to_lowercase()));
     let relate_category = |value: &String| match *column.column_type {
         _ if values.contains(value) => Relation::Contained,
         // Beside `+`, a minus is the opposite result.
         _ if value == "-" && values.iter().any(|queried| queried == "+") => Relation::Disjoint,
         // Only a declaration tells whether `none` or `NA` is a value.
         ColumnType::Category { values: None } if is_missing_value(value) => Relation::Undetermined,
+        // Nor is it known whether another site's `Affected` is the queried `affected`.
+        ColumnType::Category { values: None } if lowercase_values.contains(&value.to_lowercase()) => {
+            Relation::Undetermined
+        }
         _ => Relation::Disjoint,
     };
     let relations = match &*column.column_type {

@@ -15,7 +15,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage_class::ClassSet;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::targets_format::TargetsFormat;
-use fedvar_genome::variant_type::{TypeSet, VariantType};
+use fedvar_genome::variant_type::{TypeSet, VariantClass, VariantType};
 
 /// The first byte of [`DatasetFiles::registration_record`]. MessagePack with field names follows it.
 pub const REGISTRATION_RECORD_VERSION: u8 = 4;
@@ -185,6 +185,15 @@ pub enum NameComparison {
 }
 
 impl Dataset {
+    /// Returns false if its call sets show that no file has a breakend.
+    pub fn may_have_breakends(&self) -> bool {
+        let has_breakends = |call_set: &CallSet| {
+            let classes = call_set.inferred_classes.subtract(call_set.spelled_classes).union(call_set.declared_classes);
+            classes.get_types().overlaps(VariantClass::Breakend.into())
+        };
+        self.call_sets.is_empty() || self.call_sets.iter().any(has_breakends)
+    }
+
     pub fn is_open_to(&self, user_groups: &[Name]) -> bool {
         self.groups.is_empty() || self.groups.iter().any(|group| user_groups.contains(group))
     }

@@ -1,5 +1,6 @@
 //! Answers an operation from blocks.
 
+mod breakends;
 mod class_cache;
 mod combination;
 mod composites;

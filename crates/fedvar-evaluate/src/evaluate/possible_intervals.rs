@@ -9,6 +9,7 @@ use fedvar_genome::misreading::Misreading;
 use fedvar_genome::possible_interval::{Placement, PossibleInterval};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
+use super::breakends::has_junction_span;
 use super::{Evaluator, visit_all_rows, visit_rows};
 use crate::answer::{RegionAnswer, TaskAnswer};
 use crate::block::{Block, Row};
@@ -97,6 +98,9 @@ impl<'a> Evaluator<'a> {
         for entry in entries.iter().filter(|entry| self.may_be_hit(target, &entry.possible, entry.is_passing)) {
             entries_by_interval.entry(entry.possible).or_default().push(entry);
         }
+        if self.options.searches_breakends {
+            entries_by_interval.retain(|mate, _| !has_junction_span(mate, entries));
+        }
         for (possible, entries) in entries_by_interval {
             let (mut carriers, mut uncalled_people) = (SampleSet::default(), SampleSet::default());
             for entry in &entries {
@@ -130,12 +134,17 @@ impl<'a> Evaluator<'a> {
     }
 
     /// Returns false if no further possible interval can change `answer`.
-    fn needs_possible_intervals(&self, answer: &RegionAnswer) -> bool {
+    pub(super) fn needs_possible_intervals(&self, answer: &RegionAnswer) -> bool {
         self.options.lists_possible_intervals
             || !answer.has_hit() && !answer.evidence.reasons.contains(Reason::RelatedVariants)
     }
 
-    fn add_possible_interval(&self, possible: PossibleInterval, carrier_count: u32, answer: &mut RegionAnswer) {
+    pub(super) fn add_possible_interval(
+        &self,
+        possible: PossibleInterval,
+        carrier_count: u32,
+        answer: &mut RegionAnswer,
+    ) {
         match self.options.lists_possible_intervals {
             true => answer.possible_intervals.push((possible, carrier_count)),
             false => answer.evidence.reasons |= Reason::RelatedVariants,

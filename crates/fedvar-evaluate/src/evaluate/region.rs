@@ -66,6 +66,7 @@ impl Evaluator<'_> {
             Operation::Count(_) => self.count_blocks(selection, selected_blocks, has_all_carriers, answer)?,
             Operation::Rows(_) => self.list_rows(selection, &visible.blocks, answer)?,
             _ if self.options.lists_segments => return self.list_segments(selection, selected_blocks, answer),
+            _ if self.options.searches_breakends => return self.add_breakends(selection, selected_blocks, answer),
             _ => self.find_carrier(selection, selected_blocks, answer)?,
         }
         if answer.has_hit() {

@@ -81,6 +81,14 @@ impl DatasetCost {
         self.byte_count += (shard_count * contig.point_read_size).min(contig.compressed_size);
     }
 
+    /// Adds the bytes of further `intervals`, which the tasks of its regions scan.
+    pub fn add_scans(&mut self, contig: &DatasetContig, intervals: impl Iterator<Item = Interval>) {
+        let base_count: u64 =
+            intervals.filter_map(|interval| interval.intersect(contig.extent)).map(Interval::base_count).sum();
+        self.byte_count +=
+            (contig.compressed_size as f64 * base_count as f64 / contig.extent.base_count() as f64) as u64;
+    }
+
     /// Adds the regions of one contig, which are in ascending order. Without `allows_totals`, a count reads all rows.
     pub fn add_regions(
         &mut self,

@@ -165,6 +165,10 @@ impl<'a> DatasetPlanner<'a> {
                 !plan.people.is_everybody() && dataset.1.get_min_cohort_size(&plan.people.user_groups) > 1;
             let allows_totals = !may_withhold_calls || kind != QueryKind::Count;
             planned.cost.add_regions(dataset.1, layout, loci, kind, allows_totals);
+            if dataset.1.may_have_breakends() {
+                let extent = loci[0].interval.enclose(loci[loci.len() - 1].interval);
+                planned.cost.add_scans(layout, self.target.list_breakend_intervals(loci[0].contig_index, extent));
+            }
             if !allows_totals {
                 splitter.limit_tasks_to_runs();
             }

@@ -72,8 +72,11 @@ pub(super) fn build_matcher(request: &QueryRequest, target: &Target) -> Result<O
 /// Adds the bounds that every variant in the regions meets, so that `min_end` or `max_position` alone implies a length.
 fn bound_by_regions(matcher: &mut VariantFilter, target: &Target) {
     let Some(extent) = target.loci.iter().map(|locus| locus.interval).reduce(Interval::enclose) else { return };
+    let intervals =
+        target.loci.iter().flat_map(|locus| target.list_breakend_intervals(locus.contig_index, locus.interval));
+    let end = intervals.fold(extent, Interval::enclose).end;
     // A pattern also matches an indel without its anchor base, one position further right.
-    let max_position = extent.end + u64::from(matcher.has_pattern());
+    let max_position = end + u64::from(matcher.has_pattern());
     matcher.positions = *matcher.positions.start()..=max_position.min(*matcher.positions.end());
     matcher.region_start = extent.start;
 }
@@ -106,7 +109,10 @@ impl Plan {
         let Some(matcher) = &self.matcher else { return (None, Vec::new()) };
         let (task, lift_index) = (&self.tasks[task_index], self.get_task_dataset(task_index).lift_index);
         let positions = match &task.work {
-            Work::Selection(selection) => compute_excluded_positions(*selection),
+            Work::Selection(selection) => {
+                let intervals = self.target.list_breakend_intervals(task.contig_index, selection.interval);
+                intervals.fold(compute_excluded_positions(*selection), Interval::enclose)
+            }
             Work::Lookups(indexes) if lift_index.is_none() => {
                 let [first, last] = [indexes.start, indexes.end - 1].map(|index| &self.target.loci[index as usize]);
                 Interval::new(first.interval.start, last.interval.start)

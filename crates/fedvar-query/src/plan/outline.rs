@@ -124,6 +124,7 @@ impl Plan {
                 if lists_rows && sequence.is_some_and(|sequence| has_long_repeat_at_edge(sequence, region)) {
                     return None;
                 }
+                let region = self.target.list_breakend_intervals(contig_index, region).fold(region, Interval::enclose);
                 let interval = region.extend_left(REGION_MARGIN).extend_right(REGION_MARGIN);
                 Some(ProbeTarget {
                     contig,

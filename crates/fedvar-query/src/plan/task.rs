@@ -230,6 +230,7 @@ impl Plan {
             skips_witnesses: false,
             counts_crossing_alleles: false,
             lists_segments: false,
+            searches_breakends: false,
             min_end: 0,
         }
     }

@@ -16,6 +16,7 @@ use futures::future::try_join_all;
 use crate::dataset::people::ContigPeople;
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
+use crate::task::breakends::add_intronic_breakends;
 use crate::task::composites::add_related_composites;
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::early_rows::{answer_with_repeats, list_rows_by_position};
@@ -331,6 +332,9 @@ impl Execution<'_> {
             Box::pin(add_related_composites(&context, selection, answer)).await?;
             if !answer.segment_seeds.is_empty() {
                 Box::pin(add_divided_variants(&context, answer)).await?;
+            }
+            if self.task.options.consequences.is_some() && self.access.dataset.definition.may_have_breakends() {
+                Box::pin(add_intronic_breakends(&context, selection, || self.list_people(), answer)).await?;
             }
             for region in list_regions_on_x(&self.access.dataset.definition.assembly, &self.task.contig) {
                 if region.on_x.overlaps(selection.interval)

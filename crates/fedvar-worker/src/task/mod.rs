@@ -1,5 +1,6 @@
 //! Receives tasks, and splits them into parts that one source answers.
 
+mod breakends;
 pub(crate) mod calls;
 mod composites;
 pub(crate) mod context;

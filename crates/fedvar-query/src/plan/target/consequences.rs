@@ -4,9 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use fedvar_api::query::{GeneFeature, QueryRequest, VariantConsequence};
-use fedvar_consequence::{
-    Condition, ConsequenceFilter, ConsequenceSet, FLANK_LENGTH, FilterParts, GeneticCode, SPLICE_SITE,
-};
+use fedvar_consequence::{Condition, ConsequenceFilter, ConsequenceSet, FLANK_LENGTH, FilterParts, GeneticCode};
 use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::target::{PastedTarget, TargetError};
@@ -36,6 +34,14 @@ pub(super) struct ConsequenceQuery {
     transcripts: Vec<NamedTranscript>,
 }
 
+impl Target {
+    /// See [`ConsequenceFilter::list_breakend_intervals`].
+    pub fn list_breakend_intervals(&self, contig_index: u32, interval: Interval) -> impl Iterator<Item = Interval> {
+        let filter = self.consequences.filters.get(contig_index as usize);
+        filter.into_iter().flat_map(move |filter| filter.list_breakend_intervals(interval))
+    }
+}
+
 impl TargetResolver<'_> {
     pub(super) async fn require_transcripts(&self) -> Result<Arc<Annotation>, QueryError> {
         self.open_transcripts().await?.ok_or_else(|| {
@@ -59,11 +65,8 @@ impl TargetResolver<'_> {
         if !echo.include_consequences {
             return self.check_change_transcript(echo).await.map(|()| None);
         }
-        let has_splice_sites = condition
-            .as_ref()
-            .is_some_and(|condition| condition.protein_change.is_none() && !condition.terms.is_disjoint(SPLICE_SITE));
-        if has_splice_sites && echo.feature.is_some_and(|feature| feature != GeneFeature::Gene) {
-            echo.padding.get_or_insert(SPLICE_SITE_LENGTH as u32);
+        if echo.feature.is_some_and(|feature| feature != GeneFeature::Gene) {
+            echo.padding = echo.padding.or(condition.as_ref().and_then(Condition::compute_splice_padding));
         }
         if let Some(gene) = &mut echo.gene {
             *gene = PastedTarget::new(gene).into_text_for(self.get_build_name())?;
