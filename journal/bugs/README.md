@@ -188,6 +188,10 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [files-123-aggregate-with-genotypes](files-123-aggregate-with-genotypes.md): A cohort with the `person` `aggregate` counted as one person
 - [files-124-carriers-and-denied-files](files-124-carriers-and-denied-files.md): `fedvar carriers` took an accession of GRCh37 for GRCh38, and a 403 named no file
 - [files-125-rounded-shard-shrank-a-gap](files-125-rounded-shard-shrank-a-gap.md): A gap began up to 512 bases too late beside a short shard
+- [files-130-unknown-allele-shows-every-class](files-130-unknown-allele-shows-every-class.md): files-130: one `<LOH>` record made a read-depth caller cover every structural variant
+- [files-131-mobile-element-caller](files-131-mobile-element-caller.md): files-131: a caller of mobile elements was a witness for inversions, breakends and lost transcripts
+- [files-132-stray-records](files-132-stray-records.md): files-132: three stray records covered a chromosome whose file was missing
+- [files-133-uncalled-contig-in-targets](files-133-uncalled-contig-in-targets.md): files-133: targets made 40 patients reference on a contig that their pipeline does not call
 - [flaky-gap-of-an-open-epoch](flaky-gap-of-an-open-epoch.md): The test of a query without a copy depended on two races
 - [flaky-late-plan-loses-a-complete-site](flaky-late-plan-loses-a-complete-site.md): A new plan just before the deadline lost a healthy site
 - [flaky-outage-before-the-breaker-opens](flaky-outage-before-the-breaker-opens.md): A query with `timeout_s` gave a site up after 3.2 s of errors

@@ -104,6 +104,13 @@ def test_segments_without_any_call_can_be_one_deletion(federation, calls, expect
             assert get_similar_verdict(federation, "chr1:100000-290000", min_length=250_000) == "absent"
 
 
+@pytest.mark.parametrize(("alt", "expected"), [("INS:ME:ALU", "inconclusive"), ("DUP", "absent")])
+def test_loss_of_a_transcript_needs_a_caller_of_copy_numbers(federation, alt, expected):
+    register_gene(federation)
+    federation.add_dataset(federation.write_vcf("A", "A", [f"chr1 2500 . N <{alt}> . PASS SVLEN=281 GT 0/1"]))
+    assert federation.get_result(gene="GENE1", filter={"consequences": ["transcript_ablation"]})["verdict"] == expected
+
+
 @pytest.mark.parametrize(("kind", "term"), [("DEL", "transcript_ablation"), ("DUP", "transcript_amplification")])
 def test_segments_of_one_person_can_contain_a_transcript(federation, kind, term):
     """The gene spans 1,001 to 2,090."""

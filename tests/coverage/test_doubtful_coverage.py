@@ -8,6 +8,8 @@ from support.sources import check_verdicts, format_indels, register_source, writ
 
 PEOPLE = " ".join(f"P{index}" for index in range(60))
 PLINK_HEADER = ["##source=PLINKv2.00"]
+# Each file's sample, record count and header line.
+PIPELINES = [("A", 2, "##source=first"), ("B", 1, "##source=first"), ("C", 1, "##source=second")]
 
 
 def write_cohort(federation, singleton_period, header_lines=()):
@@ -229,3 +231,52 @@ def test_indel_across_a_pseudoautosomal_boundary_has_the_counts_of_its_row(feder
     [row] = federation.get_result(kind="records", region="chrY:2781480-2781500")["records"]
     names = ("carrier_count", "sample_count", "missing_sample_count", "unlisted_sample_count")
     assert [result[name] for name in names] == [row[name] for name in names] == [1, 2, 0, 1]
+
+
+def format_symbolic(position, alt, info):
+    return f"chr1 {position} . N {alt} . PASS {info} GT 0/1"
+
+
+def test_unknown_symbolic_allele_shows_no_class_of_its_caller(federation):
+    loss_of_heterozygosity = format_symbolic(100, "<LOH>", "SVTYPE=LOH;END=900")
+    deletions = [format_symbolic(start, "<DEL>", f"END={start + 20_000}") for start in range(10**5, 10**6, 30_000)]
+    expected = {
+        "chr1:5000:N:<DEL> END=5200": "inconclusive",
+        "chr1:5000:N:<INV> END=25000": "inconclusive",
+        "chr1:5000:N:<DEL> END=25000": "absent",
+        "chr1:100:N:<LOH>": "present",
+    }
+    check_verdicts(federation, [federation.write_vcf("cnv", "A", [loss_of_heterozygosity, *deletions])], expected)
+    expected["chr1:5000:N:<DEL> END=25000"] = "inconclusive"
+    check_verdicts(federation, [federation.write_vcf("loh", "A", [loss_of_heterozygosity])], expected)
+
+
+def test_caller_of_mobile_elements_covers_only_insertions(federation):
+    records = [format_symbolic(position, "<INS:ME:ALU>", "SVTYPE=ALU;SVLEN=281") for position in (100, 90_000)]
+    names = [federation.write_vcf("A", "A", records)]
+    expected = {"chr1:5000:N:<INS:ME:ALU>": "absent", "chr1:5000:N:<INV> END=9000": "inconclusive"}
+    check_verdicts(federation, names, expected)
+    check_verdicts(federation, names, {"chr1:5000-9000": "inconclusive"}, filter={"variant_types": ["BND"]})
+
+
+@pytest.mark.parametrize(("record_count", "expected"), [(499, "absent"), (500, "inconclusive")])
+def test_targets_of_a_large_call_set_need_a_record_on_their_contig(federation, record_count, expected):
+    federation.write_table("kit.bed", "chr1 0 100000", "chr2 0 100000", "chrM 0 16569")
+    records = [format_snv(10 * index + 10) for index in range(record_count)]
+    names = [federation.write_vcf(name, name, records, ["##source=first"]) for name in "AB"]
+    # Another pipeline has called those contigs, for other loci.
+    federation.write_table("panel.bed", "chr2 8000 9000", "chrM 8000 9000")
+    other_records = [format_snv(8860, "1/1", contig) for contig in ("chr2", "chrM")]
+    federation.add_dataset(federation.write_vcf("C", "C", other_records), "--targets", "panel.bed", dataset_id="panel")
+    expected_verdicts = {"chr1:5:A:G": "absent", "chr2:3243:A:G": expected, "chrM:3243:A:G": "inconclusive"}
+    check_verdicts(federation, names, expected_verdicts, targets="kit.bed")
+    assert federation.get_result(variant="chrM:8860:A:G")["carrier_frequency"] == 1
+
+
+def test_mitochondrial_records_of_one_pipeline_give_another_no_coverage(federation):
+    federation.write_table("kit.bed", "chr1 0 100000", "chrM 0 16569")
+    records = [format_snv(100), format_snv(8860, "1/1", "chrM")]
+    names = [federation.write_vcf(name, name, records[:count], [source]) for name, count, source in PIPELINES]
+    for source in write_sources(federation, names):
+        assert register_source(federation, source, targets="kit.bed").returncode == 0
+        assert federation.get_result(variant="chrM:8860:A:G")["carrier_frequency"] == 0.5

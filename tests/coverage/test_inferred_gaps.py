@@ -86,3 +86,13 @@ def test_whole_genome_is_needed_again_only_for_other_files_or_targets(federation
     assert "--whole-genome" in register_source(federation, names, whole_genome=False).stderr
     federation.write_vcf("A", "A", [format_snv(100), format_snv(200)])
     assert "--whole-genome" in register_source(federation, names[:2], whole_genome=False).stderr
+
+
+@pytest.mark.parametrize(("record_count", "inside_verdict"), [(3, "inconclusive"), (100, "absent")])
+def test_stray_records_do_not_cover_their_chromosome(federation, record_count, inside_verdict):
+    records = [format_snv(position) for position in range(100, 300_000, 300)]
+    for contig, start in (("chr9", 100_000), ("chrY", 3_000_000)):
+        records += [format_snv(start + 300 * index, contig=contig) for index in range(record_count)]
+    expected = {"chr9:4000000:A:G": "inconclusive", "chr9:100100:A:G": inside_verdict, "chr9:100300:A:G": "present"}
+    expected |= {"chr1:5:A:G": "absent", "chrY:4000000:A:G": "absent"}
+    check_verdicts(federation, [federation.write_vcf("A", "A", records)], expected)

@@ -67,6 +67,8 @@ pub struct CallSet {
     /// For a caller of only deletions and duplications, the length below which it is taken to see none.
     pub min_copy_number_length: u64,
     pub has_reference_blocks: bool,
+    /// Its files have so many records that a contig without one may not have been called.
+    pub has_many_records: bool,
     /// A file shows an array, imputation or a repeat genotyper.
     pub shows_listed_assay: bool,
     /// Version 0.4 has read it, and it has own targets, or lines without an ALT in a summary. Those rules have changed.
@@ -87,6 +89,17 @@ pub struct CallSet {
 impl CallSet {
     pub fn get_classes(&self) -> ClassSet {
         self.inferred_classes.union(self.declared_classes)
+    }
+
+    /// Returns the types of its classes. Only a caller of mobile elements shows other structural variants without
+    /// deletions or duplications, and it sees only insertions.
+    fn get_types(&self) -> TypeSet {
+        let mut inferred_types = self.inferred_classes.get_types();
+        if !self.inferred_classes.contains(CoverageClass::CopyNumber) {
+            let insertions = TypeSet::from_iter([VariantClass::LongInsertion, VariantClass::SymbolicInsertion]);
+            inferred_types = inferred_types.intersect(TypeSet::SMALL.union(TypeSet::REPEATS).union(insertions));
+        }
+        inferred_types.union(self.declared_classes.get_types())
     }
 
     pub fn get_assay(&self) -> Assay {
@@ -173,8 +186,8 @@ impl FileScope {
         };
         let Some(call_set) = call_sets.iter().find(|call_set| call_set.id == id) else { return empty_scope };
         let classes = call_set.get_classes();
-        let select_types = |classes: ClassSet| classes.get_types().intersect(variant_types.unwrap_or(TypeSet::ALL));
-        let types = select_types(classes);
+        let select_types = |types: TypeSet| types.intersect(variant_types.unwrap_or(TypeSet::ALL));
+        let types = select_types(call_set.get_types());
         // Files that list only their carriers' alleles would give each allele the frequency 1.
         let lists_noncarriers = call_set.has_reference_calls && !classes.contains(CoverageClass::Repeat);
         match call_set.get_assay() {
@@ -184,7 +197,7 @@ impl FileScope {
                 let other_classes: ClassSet =
                     ClassSet::SMALL.iter().filter(|&class| !classes.contains(class)).collect();
                 let is_split = other_classes != ClassSet::SMALL;
-                let split_types = if is_split { select_types(other_classes) } else { TypeSet::NONE };
+                let split_types = if is_split { select_types(other_classes.get_types()) } else { TypeSet::NONE };
                 let min_copy_number_length = call_set.get_min_copy_number_length();
                 Self { types, split_types, is_merged: assay == Assay::Merged, min_copy_number_length, ..empty_scope }
             }

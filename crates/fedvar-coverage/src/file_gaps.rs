@@ -17,6 +17,7 @@ use crate::call_set::{Assay, CallSet, CallSetId};
 use crate::density::{DensityCounter, DensityFault, FileFaults, PositionSamples, get_human_length, shows_density};
 use crate::file_extents::FileExtent;
 use crate::inference::{MIN_INDEL_FILE_RECORD_COUNT, MIN_SNV_FILE_RECORD_COUNT};
+use crate::stray_records::GenomeDensity;
 
 /// What one pass over all records of a file has shown.
 pub struct FileOutline {
@@ -314,6 +315,7 @@ impl CoverageResolver {
             find_partial_files(&groups, &get_length),
             find_partial_files(&groups, |key| get_length(key).or_else(|| get_human_length(key))),
         ];
+        let densities = measure_densities(&groups);
         // A file with both small types is in two classes, each of which covers one type.
         let mut class_gaps = BTreeMap::<_, FileGaps>::new();
         for ((key, class, targets), groups) in groups {
@@ -325,9 +327,17 @@ impl CoverageResolver {
                     extents.entry(index).or_default().classes.push((class, is_sparse));
                 }
             }
+            let people_indexes = Vec::from_iter(groups.keys().copied());
             let (groups, file_indexes): (Vec<_>, Vec<_>) =
                 groups.into_values().map(|entry| (entry.group, entry.file_indexes)).unzip();
-            let lists = find_group_gaps(&groups, class != FileClass::Structural, get_length(&key));
+            let mut lists = find_group_gaps(&groups, class != FileClass::Structural, get_length(&key));
+            let base_count = get_length(&key).or_else(|| get_human_length(&key)).filter(|_| shows_density(&key));
+            for ((gaps, group), people_index) in lists.iter_mut().zip(&groups).zip(people_indexes) {
+                let density = densities.get(&(class, targets, people_index));
+                if let Some(stray_gaps) = density.and_then(|density| density.find_stray_gaps(group, base_count?)) {
+                    *gaps = gaps.union(&stray_gaps);
+                }
+            }
             for (gaps, file_indexes) in lists.into_iter().zip(file_indexes) {
                 let FileClass::Split(small_type) = class else {
                     file_indexes.into_iter().for_each(|index| coverage.add_gaps(index, &key, &gaps));
@@ -343,6 +353,17 @@ impl CoverageResolver {
         class_gaps.into_iter().for_each(|((index, key), gaps)| coverage.add_gaps(index, &key, &gaps));
         coverage
     }
+}
+
+/// Returns the density of the small records by class, by the files' own targets, and by index of their people.
+fn measure_densities(groups: &ContigGroups) -> BTreeMap<(FileClass, Option<Digest>, usize), GenomeDensity> {
+    let mut densities = BTreeMap::<_, GenomeDensity>::new();
+    for ((key, class, targets), groups) in groups {
+        for (&people_index, entry) in groups.iter().filter(|_| *class != FileClass::Structural && shows_density(key)) {
+            densities.entry((*class, *targets, people_index)).or_default().add_contig(&entry.group);
+        }
+    }
+    densities
 }
 
 /// `get_length` returns the length of a contig, if it is known.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use fedvar_genome::call_statistics::CallStatistics;
-use fedvar_genome::coverage::RecordKinds;
+use fedvar_genome::coverage::{MIN_GAP_RECORD_COUNT, RecordKinds};
 use fedvar_genome::coverage_class::{ClassSet, CoverageClass};
 
 use crate::call_set::{Assay, CallSet, CallSetId};
@@ -78,7 +78,9 @@ impl FileFacts<'_> {
     /// Returns `None` for a file that any caller can have written: an empty one, or one with only long indels.
     fn find_caller_kind(&self) -> Option<CallerKind> {
         let (kinds, classes) = (self.kinds, self.list_structural_classes());
-        let has_only_long_indels = kinds.contains(RecordKinds::STRUCTURAL) && classes == ClassSet::NONE;
+        let has_only_long_indels = kinds.contains(RecordKinds::STRUCTURAL)
+            && !kinds.contains(RecordKinds::UNKNOWN_STRUCTURAL_VARIANT)
+            && classes == ClassSet::NONE;
         if kinds.contains(RecordKinds::SMALL) {
             Some(CallerKind::Small)
         } else if kinds.contains(RecordKinds::REPEAT) && classes == ClassSet::NONE {
@@ -107,6 +109,7 @@ impl FileFacts<'_> {
         let entries = classes_by_kind.into_iter().filter(|&(kind, _)| self.kinds.contains(kind));
         match entries.map(|(_, class)| class).collect() {
             _ if !self.kinds.to_content().covers_structural => ClassSet::NONE,
+            ClassSet::NONE if self.kinds.contains(RecordKinds::UNKNOWN_STRUCTURAL_VARIANT) => ClassSet::NONE,
             // A summary of version 4 does not tell the two classes apart.
             ClassSet::NONE if self.kinds.shows_structural_caller() => {
                 ClassSet::from_iter([CoverageClass::CopyNumber, CoverageClass::OtherStructural])
@@ -211,6 +214,7 @@ fn infer_profile(name: String, files: &[&FileFacts<'_>]) -> Result<CallSet, Call
         is_from_plink: files.iter().any(|file| file.signature.is_from_plink),
         lacks_singletons: calls.map(CallStatistics::lacks_singletons),
         has_reference_blocks: has_kind(RecordKinds::REFERENCE_BLOCK) || files.iter().all(is_empty_gvcf),
+        has_many_records: files.iter().map(|file| file.record_count).sum::<u64>() >= MIN_GAP_RECORD_COUNT,
         shows_listed_assay: has_repeat_genotyper || files.iter().any(|file| file.signature.shows_listed_assay),
         declared_assay,
         has_reference_calls: has_kind(RecordKinds::REFERENCE_CALL),

@@ -13,6 +13,7 @@ pub mod file_gaps;
 mod inference;
 pub mod sample_names;
 mod signature;
+mod stray_records;
 pub mod survey;
 
 use std::collections::BTreeMap;

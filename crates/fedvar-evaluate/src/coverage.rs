@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use fedvar_coverage::{CallSet, FileScope};
+use fedvar_coverage::{CallSet, CallSetId, FileScope};
 use fedvar_genome::Digest;
 use fedvar_genome::gaps::LIST_TYPES;
 use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals, overlaps_any};
@@ -43,6 +43,24 @@ pub struct Declarations<'a> {
     pub gaps: &'a [Interval],
     /// See [`VariantCoverage::has_only_carriers`].
     pub has_only_carriers: bool,
+    pub is_mitochondrial: bool,
+}
+
+impl Declarations<'_> {
+    /// Returns the call sets without a record on the contig of `strata` that may not have called it, whatever their
+    /// targets say. Many kits have the mitochondrion, which needs its own caller. A gVCF shows by itself what it lacks.
+    fn list_uncalled_call_sets(&self, strata: &Strata) -> Vec<CallSetId> {
+        let has_records = |call_set: &CallSet| {
+            let profiles = (0..strata.person_counts().len() as u32).flat_map(|stratum| strata.get_profiles(stratum));
+            let mut profiles = profiles.chain(strata.sites_only_profiles());
+            profiles.any(|profile| profile.has_records && profile.call_set == Some(call_set.id))
+        };
+        let needs_records = |call_set: &&CallSet| {
+            (call_set.has_many_records || self.is_mitochondrial) && !call_set.has_reference_blocks
+        };
+        let call_sets = self.call_sets.iter().filter(needs_records);
+        call_sets.filter(|call_set| !has_records(call_set)).map(|call_set| call_set.id).collect()
+    }
 }
 
 /// What the files with one profile cover.
@@ -135,6 +153,7 @@ impl ContigCoverage {
         let dataset_intervals = declarations.targets.map_or_else(|| complement(declarations.gaps), <[_]>::to_vec);
         let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
         let mut structural_gaps = HashMap::new();
+        let uncalled_call_sets = declarations.list_uncalled_call_sets(strata);
         let create_scope = |profile: &FileProfile| {
             FileScope::new(declarations.call_sets, declarations.variant_types, profile.call_set, profile.content)
         };
@@ -150,6 +169,7 @@ impl ContigCoverage {
             let gaps = strata.gaps.get_list(stratum, profile_index);
             let has_targets = profile.targets.is_some() || declarations.targets.is_some();
             let find_list = |gaps: Vec<Interval>| match (profile.targets, &*gaps) {
+                _ if profile.call_set.is_some_and(|id| uncalled_call_sets.contains(&id)) => 0,
                 (None, []) => u32::from(profile.has_records || has_targets),
                 (digest, _) => *list_indexes.entry((digest, gaps)).or_insert_with_key(|(_, gaps)| {
                     let intervals = digest.map_or(&*interval_lists[1], |digest| get_file_targets(&digest));

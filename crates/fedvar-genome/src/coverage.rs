@@ -80,6 +80,8 @@ impl RecordKinds {
     pub const TYPED_STRUCTURAL_VARIANT: Self = Self(1 << 21);
     /// A symbolic variant's record with FORMAT/CN, as a read-depth caller writes it.
     pub const COPY_NUMBER_FIELD: Self = Self(1 << 22);
+    /// A symbolic variant of an unknown type, such as `<LOH>`. It shows no class of its caller.
+    pub const UNKNOWN_STRUCTURAL_VARIANT: Self = Self(1 << 23);
     /// This kind and the next three describe a whole file: see [`crate::record_statistics::classify_file`].
     pub const CLASSIFIED: Self = Self(1 << 7);
     pub const ONLY_SNVS: Self = Self(1 << 8);

@@ -125,6 +125,18 @@ pub struct FileGroup {
     pub mixed_clusters: Vec<Interval>,
 }
 
+impl FileGroup {
+    /// Returns the gaps of files without targets that lack small records in the intervals of `untargeted`.
+    pub fn create_gaps(&self, untargeted: Vec<Interval>) -> FileGaps {
+        // A homozygous deletion has no small variant inside it, and is still covered.
+        let structural = match self.mixed_clusters.is_empty() {
+            true => untargeted.clone(),
+            false => intersect_intervals(&untargeted, &complement(&merge_intervals(self.mixed_clusters.clone()))),
+        };
+        FileGaps { untargeted, structural, ..FileGaps::default() }
+    }
+}
+
 /// Returns the gaps of each of `groups`, whatever their order. `base_count` is the contig's length.
 pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Option<u64>) -> Vec<FileGaps> {
     let sum_group = |group: &FileGroup| RecordDistribution::sum_parts(group.distributions.iter());
@@ -139,12 +151,7 @@ pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Opt
         let untargeted =
             if is_dense(total) { find_aligned_gaps(total, &shared_gaps, base_count) } else { sparse_gaps.clone() };
         let shards = find_missing_shards(&group.distributions, covers_small, base_count);
-        // A homozygous deletion has no small variant inside it, and is still covered.
-        let structural = match group.mixed_clusters.is_empty() {
-            true => untargeted.clone(),
-            false => intersect_intervals(&untargeted, &complement(&merge_intervals(group.mixed_clusters.clone()))),
-        };
-        lists.push(shards.union(&FileGaps { untargeted, structural, ..FileGaps::default() }));
+        lists.push(shards.union(&group.create_gaps(untargeted)));
     }
     limit_distinct_lists(&mut lists, groups);
     lists

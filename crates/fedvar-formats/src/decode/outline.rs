@@ -50,8 +50,7 @@ pub(super) fn classify_variant(
         outline.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
     }
     if shows_structural_caller || (has_type && !class.is_small()) {
-        let is_mobile_element = get_symbolic_id(&variant.alternate).is_some_and(is_mobile_element);
-        add_structural_class(class, is_mobile_element, &mut outline.kinds);
+        add_structural_class(class, get_symbolic_id(&variant.alternate), &mut outline.kinds);
     }
 }
 
@@ -60,14 +59,20 @@ pub(super) fn classify_typed_line(site: &impl SiteFields, kinds: &mut RecordKind
     let name = site.get_info_text(FieldKey::Type).and_then(|text| str::from_utf8(text).ok());
     kinds.insert(RecordKinds::STRUCTURAL_CALLER);
     kinds.insert(RecordKinds::TYPED_STRUCTURAL_VARIANT);
-    add_structural_class(
-        name.and_then(VariantClass::from_type_name).unwrap_or(VariantClass::OtherSymbolic),
-        name.is_some_and(is_mobile_element),
-        kinds,
-    );
+    let class = match name {
+        Some("NEUTR" | "NEUTRAL") => VariantClass::CopyNumber,
+        name => name.and_then(VariantClass::from_type_name).unwrap_or(VariantClass::OtherSymbolic),
+    };
+    add_structural_class(class, name, kinds);
 }
 
-fn add_structural_class(class: VariantClass, is_mobile_element: bool, kinds: &mut RecordKinds) {
+/// `name` is the symbolic ID or the SVTYPE.
+fn add_structural_class(class: VariantClass, name: Option<&str>, kinds: &mut RecordKinds) {
+    let is_mobile_element = name.is_some_and(is_mobile_element);
+    let is_rearrangement = matches!(name, Some("CPX" | "CTX" | "COMPLEX"));
+    if class == VariantClass::OtherSymbolic && !is_mobile_element && !is_rearrangement {
+        return kinds.insert(RecordKinds::UNKNOWN_STRUCTURAL_VARIANT);
+    }
     let is_copy_number = CoverageClass::from_types(class.into()) == CoverageClass::CopyNumber;
     // Every structural caller reports deletions and duplications, except one of mobile elements.
     if is_copy_number || !is_mobile_element {

@@ -385,6 +385,7 @@ pub fn create_query(model: &Model, strata: Arc<Strata>, groups: &[Vec<u32>]) -> 
             .map(|is_structural| if is_structural { TypeSet::STRUCTURAL } else { TypeSet::SMALL }),
         gaps: &model.gaps,
         has_only_carriers: false,
+        is_mitochondrial: false,
     };
     let create_group = |people: &Vec<u32>| Group::new(people.iter().copied().collect(), &strata);
     let withdrawn = Some(Arc::new(create_group(&model.withdrawn_people)));

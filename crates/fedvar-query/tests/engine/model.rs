@@ -140,6 +140,7 @@ impl ModelDataset {
         let declarations = Declarations {
             call_sets: &[],
             has_only_carriers: false,
+            is_mitochondrial: false,
             targets: self
                 .dataset
                 .targets

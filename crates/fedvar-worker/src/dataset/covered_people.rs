@@ -60,6 +60,7 @@ fn list_covered_strata(
         call_sets: &dataset.call_sets,
         gaps: &dataset.contigs[contig].gaps,
         has_only_carriers: false,
+        is_mitochondrial: contig.is_mitochondrial(),
     };
     let (coverage, mut flag_lists) = (ContigCoverage::new(strata, declarations, |_| ALL_BASES), BTreeSet::new());
     for class in CoverageClass::ALL {

@@ -151,6 +151,7 @@ fn create_coverage(
         call_sets: &dataset.call_sets,
         gaps: &dataset.contigs[contig].gaps,
         has_only_carriers: dataset.has_only_carriers(),
+        is_mitochondrial: contig.is_mitochondrial(),
     };
     let find_targets = |digest: &_| file_targets.get(digest)?.get(contig);
     let named_build = HumanAssembly::from_name(&dataset.assembly);
