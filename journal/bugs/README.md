@@ -195,6 +195,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [flaky-gap-of-an-open-epoch](flaky-gap-of-an-open-epoch.md): The test of a query without a copy depended on two races
 - [flaky-late-plan-loses-a-complete-site](flaky-late-plan-loses-a-complete-site.md): A new plan just before the deadline lost a healthy site
 - [flaky-outage-before-the-breaker-opens](flaky-outage-before-the-breaker-opens.md): A query with `timeout_s` gave a site up after 3.2 s of errors
+- [flaky-stale-data-after-a-changed-sheet](flaky-stale-data-after-a-changed-sheet.md): A test of stale data confirmed its file too soon after a changed sheet
 - [flaky-stale-data-at-another-reader](flaky-stale-data-at-another-reader.md): Data in memory did not answer during an outage
 - [flaky-tests-of-0.4](flaky-tests-of-0.4.md): Tests that failed once in a few runs of CI
 - [flaky-undone-pause](flaky-undone-pause.md): A pause that an older disk had undone made a healthy site incomplete

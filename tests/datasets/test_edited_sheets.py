@@ -75,7 +75,10 @@ def test_outage_restores_no_sheet_that_changed_without_changing_its_size(federat
     write_sheet(federation, 1)
     time.sleep(2)
     assert count_females(federation)["state"] == "partial"
+    # The change ends the site's stale data of up to its time plus the delay of its report to the leader and back.
+    time.sleep(4)
     assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+    wait_until(lambda: not federation.run_query(variant="chr1:100:A:G")["has_read_site"])
     federation.inject_fault("unavailable")
     wait_until(lambda: federation.run_query(variant="chr1:100:A:G")["stale_sites"])
     assert count_females(federation)["state"] == "partial"

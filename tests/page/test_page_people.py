@@ -86,3 +86,21 @@ def test_mistyped_value_of_an_undeclared_column_is_refused(federation, browser):
         page.get_by_label("Only people whose clinic is").fill("nroth")
         search_target(page, "chr1:100:A:G")
         expect(page.locator("body")).to_contain_text("nobody in the consulted datasets has the value")
+
+
+def test_group_with_withheld_calls_shows_no_zero(federation, browser):
+    """The only called case is homozygous, and the last control is a carrier."""
+    calls = {"case": ["1/1", *["./."] * 4], "control": [*["0/0"] * 8, "0/1"]}
+    people = [(f"{status}{index}", status, call) for status in calls for index, call in enumerate(calls[status])]
+    names, statuses, genotypes = zip(*people, strict=True)
+    federation.write_table("sheet.tsv", "sample status", *map(" ".join, zip(names, statuses, strict=True)))
+    path = federation.write_vcf("cohort", " ".join(names), [format_snv(100, " ".join(genotypes))])
+    federation.add_dataset(path, "--samples", "sheet.tsv", "--queryable-columns", "status")
+    with browser.new_page() as page:
+        page.goto(federation.service.url)
+        sign_in(page, federation.service.token)
+        page.get_by_text("Filters and groups").click()
+        page.get_by_label("Group by status").check()
+        search_target(page, "chr1:100:A:G")
+        expect(page.locator("#groups").get_by_role("row", name="case")).to_contain_text("withheld")
+        expect(page.locator("#groups").get_by_role("row", name="control")).to_contain_text("at least 1")

@@ -56,8 +56,11 @@ export function formatAlleleFrequency(counts: Counts): string {
 export const formatTime = (time: string) =>
   new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 
-export const formatCarriers = (counts: Counts) =>
-  `${formatCount(counts.carrier_count)} / ${formatCount(countInformativePeople(counts))}`;
+export function formatCarriers(counts: Counts & { has_withheld_calls?: boolean }): string {
+  const carriers = formatCount(counts.carrier_count);
+  const lowerBound = counts.carrier_count ? `at least ${carriers}` : "withheld";
+  return `${counts.has_withheld_calls ? lowerBound : carriers} / ${formatCount(countInformativePeople(counts))}`;
+}
 
 export function abbreviateBases(text: string): string {
   const abbreviateRun = (bases: string) =>

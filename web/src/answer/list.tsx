@@ -33,7 +33,7 @@ export function countVerdicts(entries: ListEntry[]): string[][] {
 function formatNotes({ entry, rowNumber }: Item, rowTitle: string): string {
   const related = entry.related_variants?.map(({ variant }) => `Related: ${abbreviateBases(variant)}.`) ?? [];
   const groups = (entry.groups ?? [])
-    .filter((group) => group.carrier_count)
+    .filter((group) => group.carrier_count || group.has_withheld_calls)
     .map(
       (group) =>
         `${Object.values(group.values)

@@ -18,7 +18,7 @@ const REASONS: Record<string, string> = {
 const DATASET_LABELS = [
   ["uncovered_datasets", "Not covered, so not evidence of absence"],
   ["partly_covered_datasets", "Only partly covered"],
-  ["uncounted_datasets", "Found, but not counted, in"],
+  ["uncounted_datasets", "Not fully counted in"],
   ["unverified_datasets", "Outdated or unverified"],
   ["lifted_datasets", "Lifted to another assembly for"],
 ] as const;
