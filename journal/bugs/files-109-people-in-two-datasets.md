@@ -38,6 +38,24 @@ A third tester found three omissions, which are fixed: a restored backup of 0.4,
 
 A file that 0.4 accepted beside a summary of 0.2, under another path and `person`, is refused when that summary is rebuilt. Until then, answers name the summary as unverified.
 
+## Names that no header has
+
+A tester restored a backup, and added a dataset with the `sample_prefix` of a restored one. Their common person counted twice. The same held for `person`, and for a dataset whose first shard had changed, because only that header was read.
+
+| Option | Result |
+| --- | --- |
+| Keep the names' hashes, or the prefixes, in the backup | A hash confirms a guessed name, and a prefix can be a family's name. Members are promised neither. |
+| Read the manifest again | The catalog lacks its path, and a request can list its files itself. |
+| Refuse every addition beside a restored dataset | It stops the weekly routine of the many sites that need neither field. |
+| Record whether the headers have all names, and refuse only otherwise | Chosen. The record of 0.4 cannot tell, so its datasets count as having a prefix. |
+
+The refusal names the dataset to register again, which adds nobody and is therefore accepted. My first version also refused a new release of the same people, which `test_backup_restores_its_watch` showed:
+after a restore, everybody looks added. The names of the replaced dataset are now read too. Every shard is tried, and a list of samples whose files have all changed needs no comparison, because no query counts it, unless a file has a summary.
+
+With `allow_shared_names` the addition passes. The restored dataset's next registration then compares all its people, and is refused for a shared one.
+
+**Cost.** One more registration for each such dataset after a restore. The changelog has that step.
+
 ## What has no fix
 
 Take two datasets that each have a sample `S1`. If that is one person or two, the files, the names and the hashes can be the same, and the right counts differ. So no rule is right in both cases.

@@ -13,6 +13,9 @@ Parts also outlasted the retention period in those files, so the first removal o
 
 **What remains.** A batch that was overtaken under 0.4 stays until its segment expires, 72 hours by default.
 
+A backup that 0.4 takes directly after `erase-results` restores the site's events: in 2 of 2 runs, and not after a pause of 5 s. 0.4 removes them in the background, and its backup does not record the erasure,
+so the file equals one from just before it. Erasing every removed site at such a restore would lose events that nobody had erased. A repeated `erase-results` removes them, and the changelog has that step.
+
 **Cost.** An erasure needs non-voters too, and takes two copies of the state at each member. Sites that 0.4 erased are listed again after the upgrade, until that is done.
 
 **Tests.** `history_purge.rs`, the last two tests of erasures in `removal.rs`, and `test_erasure.py`, which searches the decompressed files.

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import urllib3
 from support.federation import format_snv
-from support.known_bugs import check_promise
 from support.recoveries import begin_recovery
 from support.sample_data import write_reference
 
@@ -59,16 +58,45 @@ def test_shared_name_is_refused_after_a_restore(federation, is_summary):
         restored.add_dataset(*source, dataset_id="exomes")
 
 
-@pytest.mark.known_bug("files-109", "a backup has no sample_prefix, and no header has one")
-def test_prefixed_name_is_compared_with_a_restored_dataset(federation):
-    for name in ("exomes", "genomes"):
-        path = write_cohort(federation, name, ["LAB-20391", f"LAB-{name}"])
-        federation.write_table(f"{name}.tsv", "path sample_prefix", f"{path} x_")
+@pytest.mark.parametrize(("column", "label"), [("sample_prefix", "x_"), ("person", "LAB-7001")])
+def test_added_people_are_refused_beside_unknown_names_of_a_restored_dataset(federation, column, label):
+    for name, sample, own_label in [("exomes", "A1", label), ("genomes", "A1", label), ("others", "B1", "y_")]:
+        path = write_cohort(federation, name, [sample])
+        federation.write_table(f"{name}.tsv", f"path {column}", f"{path} {own_label}")
     federation.add_dataset("--manifest", "exomes.tsv", dataset_id="exomes")
     assert federation.is_refused("--manifest", "genomes.tsv")
     with begin_recovery(federation) as restored:
         restored.run_command("admin", "confirm-recovery", "--keep-tokens")
-        check_promise(restored.is_refused("--manifest", "genomes.tsv"), "accepted")
+        for manifest in ("genomes.tsv", "others.tsv"):
+            process = restored.add_dataset("--manifest", manifest, check=False)
+            assert 'the restored dataset "exomes"' in process.stderr, process.stderr
+        restored.add_dataset("--manifest", "exomes.tsv", dataset_id="exomes")
+        process = restored.add_dataset("--manifest", "genomes.tsv", check=False)
+        assert 'a name that is in dataset "exomes"' in process.stderr, process.stderr
+        restored.add_dataset("--manifest", "others.tsv")
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+
+
+def test_new_release_of_the_same_people_is_accepted_beside_unknown_names_of_a_restored_dataset(federation):
+    federation.write_table("exomes.tsv", "path sample_prefix", f"{write_cohort(federation, 'exomes', ['A1'])} x_")
+    federation.add_dataset("--manifest", "exomes.tsv", dataset_id="exomes")
+    federation.add_dataset(write_cohort(federation, "first", ["LAB-20391"]))
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        assert restored.is_refused(write_cohort(federation, "larger", ["LAB-20391", "x_A1"]), "--replace")
+        restored.add_dataset(write_cohort(federation, "second", ["LAB-20391"]), "--replace")
+        restored.add_dataset("larger.vcf.gz", "--allow-shared-names")
+        assert restored.is_refused("--manifest", "exomes.tsv", dataset_id="exomes")
+
+
+def test_changed_shard_hides_no_name_of_a_restored_dataset(federation):
+    shards = [federation.write_vcf(f"part{index}", "LAB-20391", [format_snv(100 + index, "0/1")]) for index in (0, 1)]
+    federation.add_dataset(*shards, dataset_id="exomes")
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        federation.write_vcf("part0", "LAB-20391", [format_snv(position, "0/1") for position in (50, 100)])
+        process = restored.add_dataset(write_cohort(federation, "genomes", ["LAB-20391"]), check=False)
+        assert 'a name that is in dataset "exomes"' in process.stderr, process.stderr
 
 
 def test_reinstated_name_is_compared_with_a_restored_dataset(federation):

@@ -6,7 +6,7 @@ from support.cluster import kill_node, restart_node
 from support.federation import format_snv, start_federation
 from support.large_file import SLOW_BYTE_RATE, write_large_vcf
 from support.polling import poll_condition, wait_until
-from support.recoveries import start_restored_cluster
+from support.recoveries import begin_recovery, start_restored_cluster
 from support.watches import FIRST, SECOND, Members
 
 RARE = {"filter": {"max_carrier_frequency": 0.25}}
@@ -434,6 +434,43 @@ def test_event_after_a_restore_follows_the_cursor_of_a_lost_one(members):
         restored.register_carriers(3, site="b")
         restored.wait_for_events(1)
         assert [event["site"] for event in restored.client.list_watch_events(after=lost_event["id"])] == ["b"]
+
+
+@pytest.mark.parametrize(
+    ("withdrawn_names", "listed_names", "expected_code"),
+    [
+        ("P4", "P0 P1 P2 P3 P4", None),
+        ("P4", "P0 P1 P2 P3 P4 P5", None),
+        ("P3 P4", "P0 P1 P2 P3 P4", None),
+        ("P3 P4", "P0 P1 P2", None),
+        ("P3 P4", "P0 P1 P2 P3 P4 P5", "unseen_withdrawal"),
+    ],
+)
+def test_registration_after_a_restore_gives_an_error_only_for_a_new_withdrawal_beside_new_data(
+    members, withdrawn_names, listed_names, expected_code
+):
+    def register_files(members, withdrawn_names, listed_names):
+        rows = (f"P{index} {'yes' if f'P{index}' in withdrawn_names else 'no'} north" for index in range(6))
+        members.federation.write_table("sheet.tsv", "sample withdrawn clinic", *rows)
+        files = [{"path": f"{name}.vcf.gz"} for name in listed_names.split()]
+        fields = {"samples_path": "sheet.tsv", "queryable_columns": ["clinic"], "min_cohort_size": 1}
+        members.register_carriers(0, dataset="lab", files=files, **fields)
+
+    for index in range(6):
+        records = [format_snv(50), format_snv(300, "0/1" if index == 0 else "0/0"), format_snv(900)]
+        members.federation.write_vcf(f"P{index}", f"P{index}", records)
+    register_files(members, "P4", "P0 P1 P2 P3 P4")
+    members.create_watch("chr1:300:A:G", people={"clinic": ["north"]})
+    with begin_recovery(members.federation) as federation:
+        federation.run_command("admin", "confirm-recovery", "--keep-tokens")
+        restored = Members(federation)
+        restored.client = fedvar.Client(restored.service.urls, members.service.token)
+        restored.file_count = members.file_count
+        restored.wait_for_evaluation()
+        register_files(restored, withdrawn_names, listed_names)
+        restored.wait_for_evaluation()
+        poll_condition(lambda: any(restored.list_error_codes()), 120 if expected_code else 3)
+        assert (restored.client.list_watch_events(), restored.list_error_codes()) == ([], [expected_code])
 
 
 def test_user_who_has_only_watches_can_be_removed(members):

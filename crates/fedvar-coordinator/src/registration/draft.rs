@@ -17,6 +17,7 @@ use super::active::{ActivePeople, ActiveRegistration};
 use super::coverage::{CoverageChecker, CoverageFault};
 use super::exclusivity::SourceHashes;
 use super::former_withdrawals::{check_former_withdrawals, check_ownerless_files};
+use super::lineage::has_new_withdrawal;
 use super::positions::store_record;
 use super::record::RegistrationRecord;
 use super::sheet::SampleSheet;
@@ -220,6 +221,8 @@ impl DatasetDraft {
             self.dataset.generalized_person_counts =
                 sheet.count_generalized_people(&self.dataset, pin, &directory.uncounted_numbers);
         }
+        self.sources.has_new_withdrawal = (self.previous.as_ref())
+            .is_some_and(|(_, files)| has_new_withdrawal(files, &self.previous_people.directory, &directory));
         self.files.person_directory = Some(directory);
         Ok(())
     }

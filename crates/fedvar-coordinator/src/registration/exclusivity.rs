@@ -17,6 +17,7 @@ use quick_cache::sync::Cache;
 
 use super::former_withdrawals::describe_withdrawn_names;
 use super::record::{RegistrationRecord, shorten_identity};
+use super::site_names::CountedNames;
 use super::validation::{DOUBLE_COUNT_REMEDY, reject_dataset};
 use crate::error::ApiResult;
 
@@ -30,7 +31,7 @@ const MIN_SHARED_PERSON_COUNT: u32 = 10;
 const MAX_COMPARED_NAME_COUNT: usize = 4 << 20;
 
 /// By the ID of a dataset whose record has no people since a restore, the names that its site has.
-pub type RestoredNames = BTreeMap<Name, std::collections::HashSet<NameHash>>;
+pub type RestoredNames = BTreeMap<Name, CountedNames>;
 
 /// Identifies the files and the people of a dataset. The catalog holds paths and people only under each dataset's key.
 #[derive(Default)]
@@ -45,12 +46,16 @@ pub struct SourceHashes {
     pub header_hashes: Vec<NameHash>,
     /// The replaced dataset had every file, so each was compared with the other datasets before.
     pub adds_no_file: bool,
+    /// The result of [`super::lineage::has_new_withdrawal`].
+    pub has_new_withdrawal: bool,
     /// The request states that equal names of people and of files show no duplicate.
     pub allows_shared_names: bool,
     /// The added people and owners of files for whom the sheet has neither `yes` nor `no`.
     pub people_without_consent: Vec<NameHash>,
     /// The result of [`super::site_names::RestoredDatasets::read_names`].
     pub restored_names: RestoredNames,
+    /// The registration adds or reinstates somebody, so `restored_names` must be complete.
+    pub needs_complete_names: bool,
     /// The people whom the registration withdraws, and the replaced dataset had not.
     pub withdrawn_names: Vec<NameHash>,
     /// The people are registered already, so a withdrawn name gives only a warning.
@@ -215,7 +220,8 @@ impl SourceComparer {
     /// Returns [`Dataset::shared_person_counts`], over all assemblies, because a lifted query counts them together.
     ///
     /// Fails if a shared name is not generic, or if most people of `dataset` or of another one are shared, unless
-    /// [`SourceHashes::allows_shared_names`]. Also fails for a withdrawn name that is not generic.
+    /// [`SourceHashes::allows_shared_names`]. So it does if some names of a restored dataset are unknown. Also fails for
+    /// a withdrawn name that is not generic.
     pub fn count_shared_people(
         &self,
         catalog: &Catalog,
@@ -231,9 +237,10 @@ impl SourceComparer {
         for other in others.take_while(|_| !people.is_empty() || !sources.people_without_consent.is_empty()) {
             let Some(pseudonyms) = self.get_file_pseudonyms(other, &catalog.dataset_files[&other.id]) else { continue };
             let withdrawn_count = pseudonyms.check_withdrawals(other, sources)?;
-            let is_shared = |person: &&NameHash| match sources.restored_names.get(&other.id) {
-                Some(names) if pseudonyms.people.is_empty() => names.contains(*person),
-                _ => pseudonyms.people.contains(&pseudonyms.record.create_pseudonym(*person)),
+            let restored_names = sources.restored_names.get(&other.id).filter(|_| pseudonyms.people.is_empty());
+            let is_shared = |person: &&NameHash| match restored_names {
+                Some(restored) => restored.names.contains(*person),
+                None => pseudonyms.people.contains(&pseudonyms.record.create_pseudonym(*person)),
             };
             let shared_people = Vec::from_iter(people.iter().step_by(step).filter(is_shared));
             let count = (step * shared_people.len()).min(people.len()) as u32;
@@ -243,6 +250,18 @@ impl SourceComparer {
                 return Err(reject_dataset(format!(
                     "{count} of the added people have a name that is in dataset {:?}\n{DOUBLE_COUNT_REMEDY}. If the \
                      names are those of other people, or no query counts both datasets, set allow_shared_names \
+                     (--allow-shared-names)",
+                    other.id
+                )));
+            }
+            if !sources.allows_shared_names
+                && sources.needs_complete_names
+                && restored_names.is_some_and(|names| !names.is_complete)
+            {
+                return Err(reject_dataset(format!(
+                    "the added people cannot be compared with those of the restored dataset {:?}, because no backup \
+                     has its person or sample_prefix, or its files have changed\nFirst register that dataset again, \
+                     unchanged. If that is impossible and it has none of these people, set allow_shared_names \
                      (--allow-shared-names)",
                     other.id
                 )));

@@ -88,6 +88,9 @@ pub async fn add_files(
             }
         }
         check_sample_names(&definitions, &mut inspected)?;
+        draft.record.has_only_header_names = inspected.files.iter().zip(&definitions).all(|(file, definition)| {
+            !file.entry.has_people() || (definition.person.is_none() && definition.sample_prefix.is_none())
+        });
         draft.assign_call_sets(&definitions, &mut inspected.files)?;
         if let Some((_, active_files)) = &draft.previous
             && draft.previous_people.directory.is_incomplete

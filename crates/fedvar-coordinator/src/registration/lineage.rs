@@ -1,10 +1,13 @@
 //! Decides whether a registration can add a hit to the active one, which watches must know.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use fedvar_coverage::CallSet;
-use fedvar_protocol::dataset::{Dataset, DatasetFiles, Lineage};
+use fedvar_protocol::Digest;
+use fedvar_protocol::dataset::{Dataset, DatasetFiles, Lineage, SampleNumbering};
 use fedvar_protocol::file::FileEntry;
+use fedvar_protocol::person_directory::PersonDirectory;
 
 use super::record::RegistrationRecord;
 use super::{collect_withdrawals, have_same_data, have_same_definition};
@@ -16,17 +19,31 @@ pub fn create_lineage(files: &Arc<DatasetFiles>, catalog_version: u64) -> Lineag
     Lineage { content_version: None, withdrawal_commit_count }
 }
 
+/// Returns whether `new` has a withdrawal that no commit has counted. Those of a summary arrive together with its data.
+///
+/// `known` is the directory of `active`, with the people whom the registration has identified since a restore.
+pub fn has_new_withdrawal(active: &DatasetFiles, known: &PersonDirectory, new: &PersonDirectory) -> bool {
+    let known_people: HashSet<_> = known.iter_withdrawn_people().collect();
+    // The sheet's withdrawals of counted people are committed, so its others can be the unidentified ones.
+    let has_unidentified_person =
+        active.person_directory.as_ref().is_some_and(|directory| directory.withdrawals.unidentified_count > 0);
+    let sheet_people = new.withdrawals.people.iter().filter(|_| !has_unidentified_person);
+    sheet_people.chain(&new.summary_withdrawals).any(|person| !known_people.contains(person))
+}
+
 /// Returns the lineage of `new`. `active` has the withdrawals of its sheet.
-pub fn derive_lineage(active: (&Dataset, &Arc<DatasetFiles>), new: (&Dataset, &Arc<DatasetFiles>)) -> Lineage {
+pub fn derive_lineage(
+    active: (&Dataset, &Arc<DatasetFiles>),
+    new: (&Dataset, &Arc<DatasetFiles>),
+    has_new_withdrawal: bool,
+) -> Lineage {
     let get_values_digest = |files: &DatasetFiles| files.sheet.as_ref().and_then(|sheet| sheet.values_digest);
     let is_same = have_same_settings(active.0, new.0)
-        && (have_same_data(active.1, new.1) || have_same_counted_data(active.1, new.1))
+        && (have_same_data(active.1, new.1) || have_same_counted_data(active, new))
         && get_values_digest(active.1) == get_values_digest(new.1);
-    // Those of a summary arrive together with its data.
-    let has_withdrawal = !collect_withdrawals(Some(new.1)).is_subset(&collect_withdrawals(Some(active.1)));
     Lineage {
         content_version: is_same.then(|| active.0.get_content_version()),
-        withdrawal_commit_count: active.0.lineage.withdrawal_commit_count + u32::from(has_withdrawal),
+        withdrawal_commit_count: active.0.lineage.withdrawal_commit_count + u32::from(has_new_withdrawal),
     }
 }
 
@@ -54,14 +71,34 @@ fn have_same_settings(active: &Dataset, new: &Dataset) -> bool {
 }
 
 /// Compares the counted people and the files with records, because a withdrawn person's file can leave the list.
-fn have_same_counted_data(active: &DatasetFiles, new: &DatasetFiles) -> bool {
-    fn iter_entries(files: &DatasetFiles) -> impl Iterator<Item = FileEntry> {
-        // The content follows from the call set, which all files have inferred.
-        let entries = files.files.iter().filter(|file| !file.contigs.is_empty());
-        entries.map(|file| FileEntry { content: Default::default(), ..file.clone() })
+fn have_same_counted_data(active: (&Dataset, &Arc<DatasetFiles>), new: (&Dataset, &Arc<DatasetFiles>)) -> bool {
+    fn iter_files(files: &DatasetFiles) -> impl Iterator<Item = &FileEntry> {
+        files.files.iter().filter(|file| !file.contigs.is_empty())
     }
-    let list_people = |files: &DatasetFiles| Some(RegistrationRecord::decode(&files.registration_record)?.people);
-    active.summary == new.summary
-        && iter_entries(active).eq(iter_entries(new))
-        && list_people(active).is_some_and(|people| Some(people) == list_people(new))
+    let [Some(active_record), Some(new_record)] =
+        [active.1, new.1].map(|files| RegistrationRecord::decode(&files.registration_record))
+    else {
+        return false;
+    };
+    // A backup has no pseudonyms, and digests under another key, so the counted columns stand for the people.
+    let is_restored = active_record.lacks_people(active.0);
+    let describe_file = |files: &DatasetFiles, file: &FileEntry| {
+        let numbering = files.sample_numberings.get(&file.sample_list_digest).filter(|_| is_restored);
+        let is_withdrawn = |numbering: &SampleNumbering, column| {
+            files.withdrawn.binary_search(&numbering.get_person(column).0).is_ok()
+        };
+        let withdrawn_columns = numbering
+            .map(|numbering| Vec::from_iter((0..file.sample_count).filter(|&column| is_withdrawn(numbering, column))));
+        let sample_list_digest = if is_restored { Digest::default() } else { file.sample_list_digest };
+        // The content follows from the call set, which all files have inferred.
+        (FileEntry { content: Default::default(), sample_list_digest, ..file.clone() }, withdrawn_columns)
+    };
+    let has_same_people = match is_restored {
+        true => active.1.summary.is_none() && active.0.count_people() == new.0.count_people(),
+        false => active_record.people == new_record.people,
+    };
+    has_same_people
+        && active.1.summary == new.1.summary
+        && (iter_files(active.1).map(|file| describe_file(active.1, file)))
+            .eq(iter_files(new.1).map(|file| describe_file(new.1, file)))
 }

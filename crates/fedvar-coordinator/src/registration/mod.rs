@@ -246,7 +246,7 @@ async fn validate_dataset(
         let (catalog, comparer) = (state.ledger.get_local_catalog(), &state.source_comparer);
         let dataset = Dataset {
             lineage: active
-                .map(|active| derive_lineage((&active.0, &active.1), (&dataset, &files)))
+                .map(|active| derive_lineage((&active.0, &active.1), (&dataset, &files), sources.has_new_withdrawal))
                 .unwrap_or_else(|| create_lineage(&files, catalog.version)),
             shared_person_counts: comparer.count_shared_people(&catalog, &dataset, &sources, &Default::default())?,
             ..dataset

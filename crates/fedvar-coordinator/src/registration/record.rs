@@ -49,6 +49,8 @@ pub struct RegistrationRecord {
     pub has_unkeyed_identities: bool,
     /// See [`super::exclusivity::SourceHashes::header_hashes`].
     pub header_hashes: Vec<Pseudonym>,
+    /// No file with genotypes has a `person` or a `sample_prefix`. It is false from version 0.4, and for a summary.
+    pub has_only_header_names: bool,
 }
 
 impl RegistrationRecord {

@@ -18,7 +18,7 @@ pub fn redact_sample_names(change: &mut CatalogChange) {
     }
     files.registration_record = RegistrationRecord::remove_people(&files.registration_record);
     files.person_directory.iter_mut().for_each(PersonDirectory::remove_people);
-    files.sheet.iter_mut().for_each(|sheet| (sheet.sexes, sheet.values_digest) = (None, None));
+    files.sheet.iter_mut().for_each(|sheet| sheet.sexes = None);
     // Only the equality of these digests matters, so they get a key that is not stored.
     let key: Digest = rand::random();
     let replace_digest = |digest: Digest| Digest::from(blake3::keyed_hash(&key, &digest));

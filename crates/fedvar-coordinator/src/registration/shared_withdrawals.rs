@@ -60,7 +60,7 @@ impl SharedWithdrawals {
         let others = iter_site_datasets(catalog, &self.dataset).take_while(|_| !self.names.is_empty());
         others.filter(|other| {
             let restored_names = self.restored_names.get(&other.id);
-            restored_names.is_some_and(|names| self.names.iter().any(|name| names.contains(name)))
+            restored_names.is_some_and(|restored| self.names.iter().any(|name| restored.names.contains(name)))
                 || comparer.counts_any_person(other, &catalog.dataset_files[&other.id], &self.names)
         })
     }

@@ -18,7 +18,7 @@ use super::exclusivity::{SourceHashes, iter_comparable_datasets};
 use super::file_contigs::FileContigLimit;
 use super::readers::SiteReaders;
 use super::sheet::SampleSheet;
-use super::site_names::RestoredDatasets;
+use super::site_names::{NameReader, RestoredDatasets};
 use super::{files, sources, summary};
 use crate::error::{ApiError, ApiResult};
 use crate::state::Coordinator;
@@ -92,15 +92,28 @@ impl Validator<'_> {
         if sources.adds_people() || active.is_some_and(|active| dataset.withdrawn_count < active.withdrawn_count) {
             sources.restored_names =
                 RestoredDatasets::new(&self.catalog, &dataset).await?.read_names(&self.readers).await?;
+            sources.needs_complete_names = sources.restored_names.values().any(|restored| !restored.is_complete)
+                && !self
+                    .counts_all_people(active.filter(|active| active.site == dataset.site), &sources.people)
+                    .await?;
         } else if !sources.withdrawn_names.is_empty() || !committed_names.is_empty() {
             // Another dataset's unreadable file must not refuse a withdrawal.
             let restored_datasets = RestoredDatasets::new(&self.catalog, &dataset).await?;
             sources.restored_names = restored_datasets.read_names(&self.readers).await.unwrap_or_default();
         }
         // That commit has compared them with all but the restored datasets.
-        let is_restored = |name: &&NameHash| sources.restored_names.values().any(|names| names.contains(*name));
+        let is_restored =
+            |name: &&NameHash| sources.restored_names.values().any(|restored| restored.names.contains(*name));
         sources.withdrawn_names.extend(committed_names.iter().filter(is_restored));
         Ok((dataset, files, sources))
+    }
+
+    /// Returns whether the site shows that `active` has each of `people`, which its record cannot after a restore.
+    async fn counts_all_people(&self, active: Option<&Arc<Dataset>>, people: &[NameHash]) -> ApiResult<bool> {
+        let Some(active) = active else { return Ok(false) };
+        let Some(reader) = NameReader::new(&self.catalog, active).await? else { return Ok(false) };
+        let counted = reader.read_names(&self.readers).await;
+        Ok(counted.is_ok_and(|counted| people.iter().all(|person| counted.names.contains(person))))
     }
 
     pub async fn create_coverage_checker(&self, is_whole_genome: bool) -> ApiResult<CoverageChecker> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{Dataset, NameComparison};
+use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
 use super::get_daily_bytes;
@@ -31,7 +32,8 @@ pub async fn compare_names(
     let restored_datasets = RestoredDatasets::new(&validator.catalog, dataset).await?;
     let max_size = get_daily_bytes(validator).remaining.saturating_sub(restored_datasets.estimate_read_size());
     let Some(reader) = reader.filter(|reader| reader.estimate_read_size() <= max_size) else { return Ok(None) };
-    let mut sources = SourceHashes::from_registered_people(reader.read_names(&validator.readers).await?);
+    let people = reader.read_names(&validator.readers).await?.names.into_iter().sorted().collect();
+    let mut sources = SourceHashes::from_registered_people(people);
     sources.restored_names = restored_datasets.read_names(&validator.readers).await?;
     let (state, catalog, mut dataset) = (state.clone(), validator.catalog.clone(), dataset.clone());
     let count_people = move || {
