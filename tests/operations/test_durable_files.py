@@ -1,6 +1,8 @@
-"""A command syncs each file that it writes, and then its directory."""
+"""Commands and coordinators sync each file that they write, and its directory."""
 
+import re
 import subprocess
+from pathlib import Path
 
 from support.federation import format_snv, start_federation
 
@@ -14,11 +16,40 @@ int fsync(int descriptor) {
     return readlink(link, path, sizeof path - 1) < 0 || dprintf(2, "fsync %s\n", path) < 0 ? -1 : 0;
 }
 """
+POSITION_SYNC_LOGGER = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+int fsync(int descriptor) {
+    return faccessat(descriptor, "position-1", F_OK, 0) == 0 && dprintf(2, "synced its name\n") < 0 ? -1 : 0;
+}
+
+int fdatasync(int descriptor) {
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (readlink(link, path, sizeof path - 1) < 0) return -1;
+    return strstr(path, "/position-1") && dprintf(2, "synced its content\n") < 0 ? -1 : 0;
+}
+"""
+
+
+def build_library(path, source):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, "-xc", "-"], input=source, text=True, check=True)
+    return path
+
+
+def test_coordinator_syncs_the_name_of_its_position_before_the_first_position(tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(build_library(tmp_path / "sync_logger.so", POSITION_SYNC_LOGGER)))
+    with start_federation(tmp_path) as federation:
+        (coordinator,) = federation.get_nodes("coordinator")
+        syncs = re.findall(r"synced its (\w+)", Path(coordinator["log_path"]).read_text())
+    assert syncs[0] == "name" and "content" in syncs
 
 
 def test_commands_sync_the_directory_last(tmp_path, monkeypatch):
-    library, output_directory = tmp_path / "sync_logger.so", tmp_path / "output"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=SYNC_LOGGER, text=True, check=True)
+    library, output_directory = build_library(tmp_path / "sync_logger.so", SYNC_LOGGER), tmp_path / "output"
     output_directory.mkdir()
     (output_directory / "backup").touch()
     (tmp_path / "link").symlink_to(output_directory / "backup")

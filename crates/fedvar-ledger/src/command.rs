@@ -47,6 +47,13 @@ pub struct Clock {
     pub unix_time_ms: u64,
 }
 
+impl Clock {
+    /// Returns the wall-clock time minus the ledger time, which grows in each outage. It is `None` before the first update.
+    pub fn get_offset_ms(&self) -> Option<i64> {
+        (self.unix_time_ms > 0).then(|| self.unix_time_ms as i64 - self.time_ms as i64)
+    }
+}
+
 /// Applying a command again changes nothing and gives an equivalent result, so it can be retried.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::StoredPosition;
+use super::fjall_disk::sync_directory;
 use super::sector_file::{SectorFile, get_boot_id};
 
 #[derive(Serialize, Deserialize)]
@@ -22,13 +23,16 @@ type Write = (Record, Sender<io::Result<()>>);
 
 /// It has its own thread, because a new one for each write would wait long for a busy CPU.
 pub struct PositionFile {
-    file: Arc<SectorFile<512>>,
+    /// It is the last evidence of what a damaged disk has acknowledged, so it has two copies.
+    file: Arc<SectorFile<512, 2>>,
     writes: Sender<Write>,
 }
 
 impl PositionFile {
     pub fn open(directory: &Path) -> io::Result<Self> {
         let (file, (writes, queue)) = (Arc::new(SectorFile::open(&directory.join("position-1"))?), channel::<Write>());
+        // A power loss could otherwise remove a new file, whatever was synced in it.
+        sync_directory(directory)?;
         let written_file = file.clone();
         std::thread::Builder::new().name("ledger-position".into()).spawn(move || {
             for (record, reply) in queue {
@@ -62,4 +66,23 @@ fn unsynced_position_of_an_earlier_boot_does_not_count() {
     assert!(!file.read_position().unwrap().is_latest);
     file.write_position(position.clone(), || Ok(())).unwrap();
     assert_eq!(file.read_position(), Some(StoredPosition { bytes: position, is_latest: true }));
+}
+
+#[test]
+fn position_outlasts_one_damaged_sector() {
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        |content| content[3] ^= 4,
+        |content| content[..4_096].fill(0),
+        |content| content.iter_mut().rev().take(512).for_each(|byte| *byte = 0),
+        |content| content.truncate(content.len() / 2),
+    ];
+    for damage in damages {
+        let (directory, position) = (tempfile::tempdir().unwrap(), Bytes::from("position"));
+        let (file, path) = (PositionFile::open(directory.path()).unwrap(), directory.path().join("position-1"));
+        file.write_position(position.clone(), || Ok(())).unwrap();
+        let mut content = std::fs::read(&path).unwrap();
+        damage(&mut content);
+        std::fs::write(&path, content).unwrap();
+        assert_eq!(file.read_position(), Some(StoredPosition { bytes: position, is_latest: true }));
+    }
 }

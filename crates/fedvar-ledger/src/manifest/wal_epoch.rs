@@ -36,6 +36,9 @@ pub struct WalEpoch {
     /// The wall-clock time of the opening, or of the last checkpoint before the fence.
     #[serde(default)]
     pub checkpoint_time_unix_ms: u64,
+    /// [`Clock::get_offset_ms`] at that time.
+    #[serde(default)]
+    pub clock_offset_ms: Option<i64>,
     /// Each holder has a progress file unless it has lost its disk. Release 0.4 wrote none.
     #[serde(default)]
     pub has_progress_files: bool,
@@ -58,6 +61,16 @@ impl WalEpoch {
     /// Returns the number of holders of which one is in every write quorum.
     pub fn get_read_quorum_size(&self) -> usize {
         self.holders.len() + 1 - self.write_quorum_size
+    }
+
+    /// Returns the latest ledger time in an ID that was issued before `unix_time_ms`.
+    ///
+    /// An older disk can have set `clock` back, so the time since the last checkpoint counts even if `clock` has paused.
+    fn bound_id_time_ms(&self, clock: &Clock, unix_time_ms: u64) -> u64 {
+        let offset_ms = self.clock_offset_ms.or(clock.get_offset_ms());
+        let unpaused_time_ms = offset_ms.map_or(0, |offset_ms| unix_time_ms.saturating_add_signed(-offset_ms));
+        // The time in an ID is ahead of the ledger clock by at most one update.
+        clock.time_ms.max(unpaused_time_ms) + MAINTENANCE_INTERVAL.as_millis() as u64
     }
 
     pub fn is_checkpointed(&self, writer: ExecutorId, sequence_number: u64) -> bool {
@@ -85,7 +98,9 @@ pub enum WalCommand {
     /// One holder has lost records, and the disk of another may be a copy that was taken while it ran.
     ///
     /// That is rarely so, and the audit log therefore gets no gap. An unknown ID still gives 410 instead of 404.
-    RecordPossibleLoss,
+    RecordPossibleLoss {
+        unix_time_ms: u64,
+    },
 }
 
 impl Header {
@@ -101,8 +116,6 @@ impl Header {
             return Verdict::Rejected;
         }
         let epoch = Arc::make_mut(&mut self.wal_epoch);
-        // The time in an ID is ahead of the ledger clock by at most one update.
-        let loss_time_ms = Some(clock.time_ms + MAINTENANCE_INTERVAL.as_millis() as u64);
         match (command, epoch.state) {
             (WalCommand::Open { id, holders, has_progress_files }, WalState::Closed) => {
                 let [voters] = &list_voter_sets(membership)[..] else { return Verdict::Rejected };
@@ -119,6 +132,7 @@ impl Header {
                     holders: holders.clone(),
                     write_quorum_size,
                     checkpoint_time_unix_ms: clock.unix_time_ms,
+                    clock_offset_ms: clock.get_offset_ms(),
                     has_progress_files: *has_progress_files,
                     ..Default::default()
                 };
@@ -129,17 +143,21 @@ impl Header {
                 let checkpoint = epoch.checkpoints.entry(*writer).or_default();
                 *checkpoint = (*checkpoint).max(*sequence_number);
                 if epoch.state == WalState::Open {
-                    epoch.checkpoint_time_unix_ms = clock.unix_time_ms;
+                    (epoch.checkpoint_time_unix_ms, epoch.clock_offset_ms) =
+                        (clock.unix_time_ms, clock.get_offset_ms());
                 }
             }
             (WalCommand::RecordLoss(gap), WalState::Open | WalState::Fenced) if !epoch.has_loss => {
                 epoch.has_loss = true;
-                self.wal_loss_time_ms = loss_time_ms;
+                let unix_time_ms = gap.times_unix_ms.map_or(0, |(_, end_unix_ms)| end_unix_ms);
+                self.wal_loss_time_ms = self.wal_loss_time_ms.max(Some(epoch.bound_id_time_ms(clock, unix_time_ms)));
                 self.audit_gaps.push(gap.clone());
             }
-            (WalCommand::RecordPossibleLoss, WalState::Open | WalState::Fenced) if !epoch.has_possible_loss => {
+            (WalCommand::RecordPossibleLoss { unix_time_ms }, WalState::Open | WalState::Fenced)
+                if !epoch.has_possible_loss =>
+            {
                 epoch.has_possible_loss = true;
-                self.wal_loss_time_ms = loss_time_ms;
+                self.wal_loss_time_ms = self.wal_loss_time_ms.max(Some(epoch.bound_id_time_ms(clock, *unix_time_ms)));
             }
             _ => return Verdict::Rejected,
         }

@@ -123,7 +123,8 @@ impl Store {
         if epoch.has_loss || suspect_indexes.iter().next().is_none() {
             return Ok(());
         } else if !is_quorum_suspect {
-            return if epoch.has_possible_loss { Ok(()) } else { change_epoch(WalCommand::RecordPossibleLoss).await };
+            let command = WalCommand::RecordPossibleLoss { unix_time_ms: self.ledger.get_unix_time_ms() };
+            return if epoch.has_possible_loss { Ok(()) } else { change_epoch(command).await };
         }
         let holders = Vec::from_iter(lost_indexes.iter().map(|index| &epoch.holders[index as usize].0));
         tracing::error!(

@@ -211,6 +211,26 @@ async fn loss_beside_a_copy_of_a_running_holder_gives_410() {
     }
 }
 
+/// The third voter is down from the instant of the copy, so the ledger and its clock return to that instant too.
+#[tokio::test(start_paused = true)]
+async fn emptied_disk_beside_a_whole_copy_of_a_running_voter_gives_410() {
+    let mut cluster = start_cluster(3).await;
+    log_uncommitted_query(&cluster, 0, None).await;
+    sleep(Duration::from_secs(2)).await;
+    let (disk, directory) = (cluster.copy_disk(1), cluster.segments[&1].copy_after_power_loss(|size| size));
+    cluster.stop_node(2).await;
+    sleep(Duration::from_secs(20)).await;
+    let record = log_uncommitted_query(&cluster, 0, None).await;
+    cluster.stop_all().await;
+    cluster.disks.extend([(0, Default::default()), (1, disk)]);
+    cluster.segments.extend([(0, Default::default()), (1, Arc::new(directory))]);
+    cluster.start_all().await;
+    assert!(is_query_removed(&cluster[0], &record).await);
+    sleep(Duration::from_secs(40)).await;
+    assert!(is_query_removed(&cluster[0], &record).await);
+    assert_eq!(cluster[0].results.get_query(cluster[0].create_query_id()).await, Err(LedgerError::QueryNotFound));
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_unreadable_file_is_awaited_for_a_minute_at_most() {
     let (mut cluster, record, holder_indexes) = crash_after_query(3).await;
