@@ -121,6 +121,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [clients-122-untitled-row-number](clients-122-untitled-row-number.md): An untitled row that starts with its number was answered at another position
 - [clients-123-frame-mentions-assembly](clients-123-frame-mentions-assembly.md): Python answered a frame on another assembly than it mentioned
 - [clients-124-bedpe](clients-124-bedpe.md): A BEDPE file was answered for its first regions only
+- [clients-125-four-columns-lose-their-titles](clients-125-four-columns-lose-their-titles.md): A TSV file of only four fields was read as 1-based under any title
 - [count-1-sheet-loses-withdrawal](count-1-sheet-loses-withdrawal.md): A hand-edited sheet lost a withdrawal
 - [count-2-manifest-invents-people](count-2-manifest-invents-people.md): A manifest invented and merged people
 - [count-3-summary-in-two-datasets](count-3-summary-in-two-datasets.md): A summary let the same files into a second dataset

@@ -184,6 +184,12 @@ def test_other_columns_of_a_frame_change_nothing(client, columns):
     assert list(client.annotate(pandas.DataFrame(FRAME | columns), assembly="GRCh38")["fedvar_carriers"]) == [3]
 
 
+def test_reference_block_of_a_frame_has_no_values(client):
+    frame = pandas.DataFrame({"CHROM": "17", "POS": [101, 102], "REF": ["A", "C"], "ALT": ["G", "<NON_REF>"]})
+    carrier_counts = client.annotate(frame, assembly="GRCh38", exclude_sites=set())["fedvar_carriers"]
+    assert carrier_counts[0] == 3 and pandas.isna(carrier_counts[1])
+
+
 def test_frame_with_integer_labels_keeps_its_rows(client):
     frame = pandas.DataFrame([["17", 101, "A", "G"], ["17", 102, "C", "T"]])
     roles = dict(enumerate(["contig", "position", "ref", "alt"]))

@@ -21,6 +21,8 @@ use crate::{ListError, ListParser, ListText, TargetList};
 declare_patterns! {
     /// Such a line of a VCF header says nothing about the positions.
     FIELD_DEFINITION = "^##(?:info|format|filter|alt)=";
+    /// SPDI is 0-based. With a chromosome in place of its accession, it reads as VCF fields.
+    SPDI_TITLE = "^[# ]*(?:canonical.?)?spdi$";
     COMMAND_LINE = "^##[a-z0-9_.-]*(?:command|cmd)";
     VARIANT_COMMENT = "^#+ ?(?:(?:was|formerly|previously|excluded):? )?([^ ]+)(?: (?:in |on )?[(]?{assembly}[)]?)?$";
 }
@@ -117,6 +119,9 @@ impl RowReader<'_> {
             }
         }
         self.check_origin(row.number, &queried_titles);
+        if SPDI_TITLE.is_match(&queried_titles) {
+            self.zero_based_row_number.get_or_insert(row.number);
+        }
     }
 
     fn read_note(&mut self, row_number: u64, text: &str) {

@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 import warnings
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
@@ -66,7 +66,7 @@ def fetch_batches(transport: Transport, texts: Sequence[str], options: Mapping[s
     import pyarrow
 
     def format_option(value: object) -> str:
-        if isinstance(value, Sequence):
+        if isinstance(value, Iterable):
             return value if isinstance(value, str) else ",".join(value)
         return json.dumps(value)
 

@@ -26,7 +26,7 @@ DEFAULT_COLUMNS = {
 CONTEXT_ROLES = ("end", "length", "svlen", "assembly")
 # Only such rows are sent, because any other can hold a name.
 VARIANT_PATTERN = re.compile(
-    r"[!-~]+-\d+-[ACGTNRYSWKMBDHV]+-(?!N(?:A|AN)?$)"
+    r"[!-~]+-\d+-[ACGTNRYSWKMBDHV]+-(?!N(?:A|AN)?$|<NON_REF>)"
     r"(?:[ACGTNRYSWKMBDHV.]+|[ACGTN]*(?:<[\w:]+>|[][][!-~]+:\d+[][])[ACGTN]*)",
     re.IGNORECASE | re.ASCII,
 )

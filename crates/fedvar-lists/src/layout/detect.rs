@@ -4,7 +4,7 @@ use fedvar_syntax::number::parse_formatted_number;
 use itertools::Itertools;
 
 use super::roles::find_untitled_fields;
-use super::{Layout, count_fields};
+use super::{Column, Layout, count_fields};
 use crate::ListParser;
 use crate::assembly::AssemblySet;
 use crate::notation::{MENTION, Notation, is_variant_like};
@@ -29,7 +29,7 @@ impl Layout {
             // Spaces also separate the words of one title.
             let has_titles =
                 known_count > 0 && layout.titles.cells.len() > 1 && (delimiter != b' ' || layout.has_fields);
-            if variant_count > 0 && has_titles {
+            if variant_count > 0 && has_titles || layout.has_unassigned_position() {
                 return layout;
             }
             // Without variants, the user needs columns to give roles to.
@@ -37,6 +37,13 @@ impl Layout {
             candidates.push(((variant_count, table_rank), layout));
         }
         candidates.into_iter().rev().max_by_key(|(rank, _)| *rank).expect("there are delimiters").1
+    }
+
+    /// Returns whether the rows are VCF fields under a title such as `start`. With another delimiter, each would be one
+    /// variant, and that title would be lost.
+    fn has_unassigned_position(&self) -> bool {
+        let has_fields = |row: &Row| row.cells.len() == self.titles.cells.len() && find_untitled_fields(row).is_some();
+        self.columns.get(1).is_some_and(Column::may_hold_positions) && self.sample.iter().any(has_fields)
     }
 
     /// Counts the sampled rows with a variant in the queried columns, or else in the best column without a role.

@@ -21,7 +21,7 @@ const MAX_EXAMPLE_LENGTH: usize = 60;
 
 declare_patterns! {
     PERSON_TITLE = "patient|sample|specimen|proband|subject|individual|participant|family|donor|barcode|^(?:case|lab|mrn)";
-    POSITION_TITLE = "^(?:(?:chrom)?start(?:pos|position)?|(?:pos|position|bp)(?:(?:0|zero).*)?)$";
+    POSITION_TITLE = "^(?:(?:chrom)?start(?:pos|position)?|pos|position|bp)(?:(?:0|zero).*)?$";
     /// The numbers under such a title are positions of another variant, or ends.
     SECOND_POSITION_TITLE = "^(?:(?:second|2nd|other|additional)(?:variant|hit)?|(?:variant|hit)[2-9])(?:pos|position|start)$\
         |^pos(?:ition)?(?:[2-9b]|ii)$";
@@ -49,6 +49,11 @@ impl Column {
 
     fn has_location(&self) -> bool {
         matches!(self.role, Some(Role::Contig | Role::Position | Role::Locus))
+    }
+
+    /// Returns whether it has no role, because its title does not show 1-based positions.
+    fn may_hold_positions(&self) -> bool {
+        self.role.is_none() && !self.is_explicit && POSITION_TITLE.is_match(&self.normalized_title)
     }
 
     pub fn identifies_people(&self) -> bool {
@@ -184,7 +189,7 @@ impl Layout {
         };
         let title_roles = find_title_roles(&self.titles.cells);
         if count_fields(title_roles.into_iter().chain(self.columns.iter().map(|column| column.role))) == 3
-            && let Some(index) = find_unassigned(|column| POSITION_TITLE.is_match(&column.normalized_title))
+            && let Some(index) = find_unassigned(Column::may_hold_positions)
                 .find(|&index| find_title_roles(&self.titles.cells[index..=index]) == [None])
         {
             return Err(ListError::AmbiguousPosition(self.name_column(index)));
