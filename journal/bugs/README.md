@@ -369,6 +369,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [ledger-114-own-clock-while-catching-up](ledger-114-own-clock-while-catching-up.md): One wrong clock set the time of a coordinator that caught up
 - [ledger-115-older-disk-beside-a-lost-one](ledger-115-older-disk-beside-a-lost-one.md): An older disk beside a lost one gave 404, although the survivors could have known
 - [ledger-116-damage-during-the-creation](ledger-116-damage-during-the-creation.md): Damage to the creator's log stopped a cluster that had never run
+- [ledger-118-refusal-without-a-cause](ledger-118-refusal-without-a-cause.md): Two of three coordinators gave 503 without its cause
 - [limits-101-unreserved-plans](limits-101-unreserved-plans.md): limits-101 and limits-102: plans without a reservation exhausted a coordinator's memory
 - [limits-103-permits-of-dead-workers](limits-103-permits-of-dead-workers.md): limits-103: the last permits went to dead workers
 - [limits-104-saturated-site](limits-104-saturated-site.md): A saturated site gave partial answers instead of busy responses
@@ -499,7 +500,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [watches-115-one-possible-hit-hides-another](watches-115-one-possible-hit-hides-another.md): watches-115: one possible hit hid another, and a hit hid withheld calls
 - [watches-116-change-that-adds-nobody](watches-116-change-that-adds-nobody.md): watches-116: a watch could not tell new data from another new version
 - [watches-117-long-evaluation-delays-others](watches-117-long-evaluation-delays-others.md): watches-117: one long evaluation delayed all of its owner's events
-- [watches-118-false-error-after-a-withdrawal](watches-118-false-error-after-a-withdrawal.md): A withdrawal alone gives a watch a false error (open)
+- [watches-118-false-error-after-a-withdrawal](watches-118-false-error-after-a-withdrawal.md): A withdrawal alone gives a watch a false error
 - [watches-119-two-silent-misses](watches-119-two-silent-misses.md): A watch missed a withheld carrier, and one who replaced another after a removal
 - [watches-120-stale-part](watches-120-stale-part.md): watches-120: a waiting query kept stale data after its site was paused
 - [watches-121-unchecked-values](watches-121-unchecked-values.md): watches-121: a misspelled value gave no error if a site was down at the watch's creation

@@ -15,4 +15,4 @@
 Three other seeds, 3204634 of `commits` and 3201163 of `removals` and `queries`, lost the state and the checkpoint of one voter and the disk of a second, while the third lagged behind the first one's purged entries.
 No disk had those entries, so 503 was right, but the damaged voter named no remedy. It does now, which `lost_state_and_checkpoint_that_no_log_reaches_name_the_remedy` tests.
 
-That fault was new in the simulation, which requires a recovery. It is now drawn only while each intact disk has the damaged voter's log.
+That fault was new in the simulation, which required a recovery, so for a while it was drawn only if each intact disk had the damaged voter's log. [It is drawn freely again](ledger-118-refusal-without-a-cause.md).

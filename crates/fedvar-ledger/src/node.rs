@@ -96,6 +96,8 @@ pub struct Node {
     pub format_1_chunks: Mutex<Option<Arc<dyn Store>>>,
     /// Why the node has no session.
     pub recovery_message: Mutex<String>,
+    /// Why the last survey of a node that has not caught up found no log to catch up with.
+    pub catch_up_obstacle: Mutex<Option<LedgerError>>,
     /// Members that an operator declared to be gone for good.
     pub lost_addresses: Mutex<BTreeSet<String>>,
     /// Those of `lost_addresses` without which this node has joined Raft, until the manifest has their loss.
@@ -160,6 +162,7 @@ impl Node {
             holder_status: Default::default(),
             format_1_chunks: Default::default(),
             recovery_message: Default::default(),
+            catch_up_obstacle: Default::default(),
             lost_addresses: Default::default(),
             unrecorded_lost_addresses: Default::default(),
             caller_addresses: Default::default(),
@@ -213,19 +216,32 @@ impl Node {
     }
 
     pub fn get_stores(&self) -> LedgerResult<Arc<Stores>> {
-        self.stores.read().clone().ok_or_else(|| self.create_no_quorum_error())
+        self.stores.read().clone().ok_or_else(|| self.create_recovery_error())
     }
 
     pub fn get_session(&self) -> LedgerResult<Arc<Session>> {
-        self.session.read().clone().ok_or_else(|| self.create_no_quorum_error())
+        self.session.read().clone().ok_or_else(|| self.create_recovery_error())
     }
 
+    fn create_recovery_error(&self) -> LedgerError {
+        LedgerError::NoQuorum(format!("coordinator {} is recovering: {}", self.address, self.recovery_message.lock()))
+    }
+
+    /// A node that runs Raft also names what the recovering members wait for, which can be the cause and its remedy.
     pub fn create_no_quorum_error(&self) -> LedgerError {
-        LedgerError::NoQuorum(match (self.session.read().is_some(), &*self.leader.borrow()) {
-            (false, _) => format!("coordinator {} is recovering: {}", self.address, self.recovery_message.lock()),
-            (true, None) => "no leader is elected".into(),
-            (true, Some(leader)) => format!("leader {} did not confirm the request in time", leader.address),
-        })
+        if self.session.read().is_none() {
+            return self.create_recovery_error();
+        }
+        let mut message = match &*self.leader.borrow() {
+            None => "no leader is elected".into(),
+            Some(leader) => format!("leader {} did not confirm the request in time", leader.address),
+        };
+        // A node without a log knows no member yet.
+        message.extend(self.catch_up_obstacle.lock().as_ref().map(|cause| format!("; {cause}")));
+        for (address, status) in self.peers.lock().iter() {
+            message.extend(status.recovery_message.as_ref().map(|cause| format!("; coordinator {address}: {cause}")));
+        }
+        LedgerError::NoQuorum(message)
     }
 
     /// Waits for `call` for `timeout`, or only briefly if the node is not ready.

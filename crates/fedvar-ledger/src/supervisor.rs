@@ -158,13 +158,16 @@ async fn catch_up(node: &Node, session: &Session) -> LedgerResult<()> {
             if survey.is_cluster_gone(node, session.identity.cluster_id) {
                 return Err(LedgerError::NoQuorum("the cluster's only log was lost before it was copied".into()));
             }
-            if let Ok(point) = survey.compare_members(node) {
+            let result = survey.compare_members(node);
+            *node.catch_up_obstacle.lock() = result.as_ref().err().cloned();
+            if let Ok(point) = result {
                 let mut required_log_id = session.required_log_id.lock();
                 *required_log_id = point.log_id.min(*required_log_id);
             }
         }
         survey_time = Instant::now();
     }
+    *node.catch_up_obstacle.lock() = None;
     session.stores.mark_complete().await?;
     // Until now, the node had to hear from a cluster that replaced one whose only log was lost.
     node.transport.get_local_node().set_cluster_id(session.identity.cluster_id);

@@ -15,6 +15,7 @@ use turmoil::Sim;
 
 use crate::host_disk::HostDisk;
 use crate::network::{create_transport, get_rpc_address, serve_router};
+use crate::refusals;
 
 pub const TRUE_DAY: u64 = 20_000;
 pub const DAY_MS: u64 = 86_400_000;
@@ -92,7 +93,7 @@ pub fn add_coordinators(
                     &mut registry,
                 )?;
                 tokio::spawn(request_history_purges(ledger.clone()));
-                let router = ledger.build_router().merge(results.build_router());
+                let router = refusals::add_route(ledger.build_router(), ledger).merge(results.build_router());
                 Ok(serve_router(router.merge(start_services(results, transport))).await?)
             }
         });

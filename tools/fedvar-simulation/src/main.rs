@@ -9,6 +9,7 @@ mod host_disk;
 mod network;
 mod permits;
 mod queries;
+mod refusals;
 mod report;
 
 use std::process::{Command, ExitCode};

@@ -64,6 +64,12 @@ fn damaged_state_after_a_snapshot_is_repaired_beside_a_lost_disk() {
     assert_passes("keys --seed 700192");
 }
 
+/// The seed destroys every copy of some entries while two coordinators run Raft.
+#[test]
+fn every_coordinator_names_the_loss_of_every_copy() {
+    assert_passes("commits --seed 3204634");
+}
+
 #[test]
 fn seed_replays_exactly() {
     assert_eq!(assert_passes("queries --seed 100"), assert_passes("queries --seed 100"));

@@ -217,6 +217,34 @@ async fn lost_state_and_checkpoint_that_no_log_reaches_name_the_remedy() {
     assert_node_refuses(&mut cluster, 0, "the damaged voter").await;
 }
 
+/// The emptied voter joins Raft before the damage, and gets no entry from the hung disk.
+#[tokio::test(start_paused = true)]
+async fn voters_that_run_raft_name_the_remedy_for_a_lost_state() {
+    let mut cluster = Cluster::start(3, LedgerConfig { retained_log_kib: 1, ..Default::default() }).await;
+    let [damaged_index, emptied_index, lagging_index] = list_roles(&cluster).await;
+    cluster.isolate_node(lagging_index);
+    for site_index in 0..40 {
+        add_site(&cluster[damaged_index], &format!("s{site_index}")).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    cluster.disks[&damaged_index].set_hung(true);
+    cluster.restart_on_disk(emptied_index, Default::default()).await;
+    cluster.connect_node(lagging_index);
+    sleep(Duration::from_secs(5)).await;
+    cluster.isolate_node(damaged_index);
+    cluster.disks[&damaged_index].damage_value("", Table::Catalog, |_| 0);
+    [emptied_index, lagging_index].into_iter().for_each(|node_index| cluster.isolate_node(node_index));
+    cluster.disks[&damaged_index].set_hung(false);
+    cluster.stop_node(damaged_index).await;
+    [emptied_index, lagging_index].into_iter().for_each(|node_index| cluster.connect_node(node_index));
+    cluster.start_node(damaged_index).await;
+    sleep(Duration::from_secs(10)).await;
+    for node_index in [emptied_index, lagging_index] {
+        let message = cluster[node_index].read_catalog().await.unwrap_err().to_string();
+        assert!(!message.contains("is recovering") && message.contains("--force-new-cluster"), "{message}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn first_start_that_was_interrupted_before_its_log_is_repeated() {
     let mut cluster = Cluster::new(1, LedgerConfig::default());

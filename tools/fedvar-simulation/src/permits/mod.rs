@@ -139,10 +139,14 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
     while !is_recovered(&world.lock()) {
         run_step(&mut simulation, &world, settings)?;
         let World { concurrency, cap, is_admin_finished, .. } = *world.lock();
-        ensure!(
-            simulation.elapsed() < deadline,
-            "no recovery: {concurrency} reads at cap {cap}, {is_admin_finished}, {settings:?}"
-        );
+        if simulation.elapsed() >= deadline {
+            ensure!(
+                faults.check_unrecoverable_loss(&mut simulation)?,
+                "no recovery: {concurrency} reads at cap {cap}, {is_admin_finished}, {settings:?}"
+            );
+            world.lock().report.record_event("refusals after a loss of every copy", ());
+            break;
+        }
     }
     let world = &mut *world.lock();
     world.report.add_count("site requests", world.request_count);

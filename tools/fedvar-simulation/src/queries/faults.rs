@@ -1,10 +1,12 @@
 //! The random schedule of faults.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fedvar_ledger::disk::{ALL_KEYS, Disk, MemoryDisk, Table};
+use anyhow::Result;
+use fedvar_ledger::disk::Table;
 use fedvar_results::directory::Directory;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -14,6 +16,7 @@ use turmoil::Sim;
 use crate::Defect;
 use crate::coordinators::{CoordinatorHost, TRUE_DAY};
 use crate::host_disk::HostDisk;
+use crate::refusals::{check_refusals, is_purged_entry_lost};
 
 enum Repair {
     Restart(String),
@@ -39,6 +42,8 @@ pub struct Faults {
     damaged_file: Option<(usize, String, Vec<u8>)>,
     /// The only coordinator that can lose both copies of its state.
     checkpoint_damage_index: Option<usize>,
+    /// The coordinators that have had an older or an empty disk, or a damaged log.
+    lost_log_indexes: BTreeSet<usize>,
 }
 
 impl Faults {
@@ -61,6 +66,7 @@ impl Faults {
             recovering_indexes: Vec::new(),
             damaged_file: None,
             checkpoint_damage_index: None,
+            lost_log_indexes: BTreeSet::new(),
         }
     }
 
@@ -101,21 +107,16 @@ impl Faults {
         self.recovering_indexes.is_empty() && self.damaged_file.is_none() && !has_damaged_store
     }
 
-    /// Returns whether each intact disk has the whole log of coordinator `index`. Otherwise the entries that it has
-    /// purged can be gone with its state, its checkpoint and one more disk.
-    fn is_log_copied(&self, index: usize) -> bool {
-        let find_last_key = |disk: &MemoryDisk| {
-            let log = disk.open_store("log", &[Table::Log]).ok()?;
-            log.scan(Table::Log, ALL_KEYS).flatten().last().map(|(key, _)| key)
-        };
-        let [lossy_keys, whole_keys] = [|_| 0, |count| count].map(|choose_kept_count: fn(usize) -> usize| {
-            let disks =
-                self.coordinators.iter().map(|host| host.get_disk().ledger.copy_after_power_loss(choose_kept_count));
-            Vec::from_iter(disks.map(|disk| find_last_key(&disk)))
-        });
-        let mut other_indexes =
-            (0..lossy_keys.len()).filter(|other| *other != index && !self.recovering_indexes.contains(other));
-        whole_keys[index].is_some() && other_indexes.all(|other| lossy_keys[other] >= whole_keys[index])
+    /// Returns whether the faults have destroyed every copy of a committed entry. Fails unless the cluster then refuses.
+    ///
+    /// That takes the state and the checkpoint of one coordinator, and the disk or the log of another.
+    pub fn check_unrecoverable_loss(&self, simulation: &mut Sim) -> Result<bool> {
+        let Some(damaged_index) = self.checkpoint_damage_index else { return Ok(false) };
+        let has_other_loss = self.lost_log_indexes.iter().any(|index| *index != damaged_index);
+        if !has_other_loss || !is_purged_entry_lost(&self.coordinators, damaged_index)? {
+            return Ok(false);
+        }
+        check_refusals(simulation, &self.coordinators).map(|()| true)
     }
 
     fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
@@ -134,6 +135,7 @@ impl Faults {
         let next_disk = older_disk.map(|disk| disk.copy_after_power_loss(|_| 0)).unwrap_or_default();
         self.coordinators[index].crash(simulation, Arc::new(next_disk));
         self.recovering_indexes.push(index);
+        self.lost_log_indexes.insert(index);
         if older_disk.is_some() { "older disks" } else { "emptied disks" }
     }
 
@@ -248,7 +250,7 @@ impl Faults {
                 disk.set_hung(true);
                 ("hung disks", vec![Repair::ResetDisk(disk)])
             }
-            26 if self.checkpoint_damage_index.is_none_or(|other| other == index) && self.is_log_copied(index) => {
+            26 if self.checkpoint_damage_index.is_none_or(|other| other == index) => {
                 // Its log is intact, so it does not count as a lost disk, and another disk can be lost beside it.
                 self.checkpoint_damage_index = Some(index);
                 for store in ["state", "checkpoint"] {
@@ -268,6 +270,7 @@ impl Faults {
             }
             27 | 29 | 30 if are_disks_intact => {
                 disk.ledger.damage_value("log", Table::Log, |count| self.random.random_range(0..count));
+                self.lost_log_indexes.insert(index);
                 ("damaged logs", vec![Repair::CyclePower(index)])
             }
             23 => {

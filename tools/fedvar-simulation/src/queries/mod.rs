@@ -32,6 +32,8 @@ const FAULT_DURATION: Duration = Duration::from_secs(30);
 const STORE_FAULT_DURATION: Duration = Duration::from_secs(12);
 /// A run that has not verified every query by this time has lost one or is stuck.
 const MAX_DURATION: Duration = Duration::from_secs(150);
+/// Until this long after the faults, the clients of a cluster that cannot recover look for a wrong response.
+const REFUSAL_CHECK_DELAY: Duration = Duration::from_secs(60);
 const STEP: Duration = Duration::from_millis(10);
 const KEY_FAULT_PROBABILITY: f64 = 0.3;
 const READ_FAULT_PROBABILITY: f64 = 0.002;
@@ -117,7 +119,15 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>, scenario: Scenario) -> Re
     }
     faults.repair_faults(&mut simulation, Duration::MAX);
     history.lock().is_healed = true;
-    simulation.run().map_err(|error| anyhow!("{error}"))?;
+    let mut refusal_check_time = Some(simulation.elapsed() + REFUSAL_CHECK_DELAY);
+    while !simulation.step().map_err(|error| anyhow!("{error}"))? {
+        if refusal_check_time.take_if(|time| simulation.elapsed() >= *time).is_some()
+            && faults.check_unrecoverable_loss(&mut simulation)?
+        {
+            history.lock().report.record_event("refusals after a loss of every copy", ());
+            break;
+        }
+    }
     let mut report = history.lock().report.clone();
     report.add_count("segment copies", faults.count_segment_copies() as u64);
     Ok(report)
