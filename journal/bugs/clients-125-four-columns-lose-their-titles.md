@@ -5,8 +5,8 @@
 **Cause.** With tabs, `start` has no role, so that layout found no variant. With commas, each whole line is one variant, so that layout won, and the titles were one unknown cell.
 And only an accession marks a text as SPDI.
 
-**Fix.** A delimiter that gives VCF fields under a title such as `start` or `POS0` wins, and the usual refusal follows. Preferring every table of four fields would also have refused
-files with merely unknown titles, which are answered correctly. The title `SPDI` indicates 0-based positions, like the word "0-based".
+**Fix.** A delimiter that gives as many titles as VCF fields wins, and the usual refusal follows. The first fix did that only under a title such as `start`, to keep answering files with merely
+unknown titles. The tester then showed `Exon Pos Ref Alt`, which was answered on chr2, and no rule tells `Exon` from a foreign word for a chromosome. Such a file now needs `--columns`, as its CSV form always did. The title `SPDI` indicates 0-based positions, like the word "0-based".
 
 The same tester found that Python's `annotate` refused a whole frame for a row with `<NON_REF>`, and a `set` of sites. Both are fixed.
 

@@ -29,7 +29,7 @@ impl Layout {
             // Spaces also separate the words of one title.
             let has_titles =
                 known_count > 0 && layout.titles.cells.len() > 1 && (delimiter != b' ' || layout.has_fields);
-            if variant_count > 0 && has_titles || layout.has_unassigned_position() {
+            if variant_count > 0 && has_titles || layout.has_undecided_fields() {
                 return layout;
             }
             // Without variants, the user needs columns to give roles to.
@@ -39,11 +39,15 @@ impl Layout {
         candidates.into_iter().rev().max_by_key(|(rank, _)| *rank).expect("there are delimiters").1
     }
 
-    /// Returns whether the rows are VCF fields under a title such as `start`. With another delimiter, each would be one
-    /// variant, and that title would be lost.
-    fn has_unassigned_position(&self) -> bool {
+    /// Returns whether the rows look like VCF fields, and their titles say otherwise or nothing, as `start` and `Exon` do.
+    /// With another delimiter, each row would be one variant, and the titles would be lost.
+    fn has_undecided_fields(&self) -> bool {
         let has_fields = |row: &Row| row.cells.len() == self.titles.cells.len() && find_untitled_fields(row).is_some();
-        self.columns.get(1).is_some_and(Column::may_hold_positions) && self.sample.iter().any(has_fields)
+        // A heading can have as many words as a row has fields.
+        let has_titles = self.delimiter != b' '
+            || count_fields(self.columns.iter().map(|column| column.role)) > 1
+            || self.columns.get(1).is_some_and(Column::may_hold_positions);
+        has_titles && self.sample.iter().any(has_fields)
     }
 
     /// Counts the sampled rows with a variant in the queried columns, or else in the best column without a role.
