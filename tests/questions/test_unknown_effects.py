@@ -313,6 +313,17 @@ def test_pseudoautosomal_gene_that_is_annotated_only_on_y_counts_in_a_region(fed
         assert [(row["gene"], row["hgvs_p"]) for row in rows] == [("GENE1", "p.Gln30Ter")]
 
 
+def register_each_source(federation, records):
+    records = sorted(records, key=lambda line: (line.split()[0], int(line.split()[1])))
+    name = federation.write_vcf("lab", "P1", records)
+    federation.write_table("files.tsv", name)
+    for arguments in ([name], ["--manifest", "files.tsv", "--output", "summary"]):
+        federation.run_command("summarize", *arguments, "--reference", "GRCh38.fa")
+    for source in ([name], [name, "--summaries"], ["--summary", "summary"]):
+        assert register_source(federation, source).returncode == 0
+        yield source
+
+
 @each_strand
 def test_translocation_in_an_intron_is_related_to_a_loss_of_function(federation, strand):
     gene = Gene(strand, CODONS)
@@ -342,13 +353,7 @@ def test_translocation_in_an_intron_is_related_to_a_loss_of_function(federation,
         (format_deletion(first, far), "absent"),
         (format_deletion(first, far)[:1], "absent"),
     ]:
-        records = sorted([*records, format_distant_snv(gene)], key=lambda line: (line[:4], int(line.split()[1])))
-        name = federation.write_vcf("lab", "P1", records)
-        federation.write_table("files.tsv", name)
-        for arguments in ([name], ["--manifest", "files.tsv", "--output", "summary"]):
-            federation.run_command("summarize", *arguments, "--reference", "GRCh38.fa")
-        for source in ([name], [name, "--summaries"], ["--summary", "summary"]):
-            assert register_source(federation, source).returncode == 0
+        for source in register_each_source(federation, [*records, format_distant_snv(gene)]):
             for kind in ("exists", "count", "records"):
                 assert get_verdict(federation, kind=kind, gene="GENE1", filter=LOSS) == expected, (records, source)
         assert get_verdict(federation, gene="GENE1", filter={"consequences": ["stop_gained"]}) == "absent"
@@ -420,3 +425,39 @@ def test_incomplete_last_codon_is_related_to_a_stop_only_if_it_can_become_one(fe
     for offset, base, expected in [(0, "T", "inconclusive"), (0, "G", "absent"), (1, "G", "absent")]:
         register_records(federation, [gene.format_record(gene.map_codon(60) + offset, 1, base)])
         assert get_verdict(federation, gene="GENE1", filter=LOSS) == expected, (offset, base)
+
+
+@each_strand
+def test_run_of_over_eight_records_is_related_to_its_protein_change(federation, strand):
+    """No single short change turns a codon near the run into a stop."""
+    gene = Gene(strand, dict.fromkeys(range(52, 75), "CCC") | {100: "CAT"})
+    register_genes(federation, [gene], gene.format_annotation())
+    targets = [{"target": "GENE1 p.Pro60_Pro62delinsLysPheLys"}, {"target": "GENE1 p.Pro60Lys"}]
+    stop_target = {"gene": "GENE1", "filter": {"consequences": ["stop_gained"]}}
+    for bases, related_targets in [("AAATTTAAA", targets), ("AAATTTTAA", [stop_target])]:
+        edits = [(gene.map_codon(60) + offset, 1, base) for offset, base in enumerate(bases)]
+        register_records(federation, [gene.format_record(*edit) for edit in edits])
+        assert {get_verdict(federation, **target) for target in related_targets} == {"inconclusive"}, bases
+        assert get_verdict(federation, target="GENE1 p.His100Lys") == "absent"
+
+
+@each_strand
+@pytest.mark.parametrize(("operation", "other_operation"), [("del", "dup"), ("dup", "del")])
+def test_call_with_intronic_breakpoints_is_related_to_its_exon(federation, strand, operation, other_operation):
+    gene = Gene(strand, CODONS)
+    register_genes(federation, [gene], gene.format_annotation())
+    expected_verdicts = {
+        f"c.151_300{operation}": "inconclusive",
+        f"c.151_300{other_operation}": "absent",
+        f"c.152_300{operation}": "absent",
+        f"c.151-1_300+1{operation}": "absent",
+        f"c.301_450{operation}": "absent",
+    }
+    records = [gene.format_record(400, 550, f"<{operation.upper()}>"), gene.format_record(6000, 900, "<INV>")]
+    for source in register_each_source(federation, [*records, format_distant_snv(gene)]):
+        verdicts = {change: get_verdict(federation, variant=f"GENE1 {change}") for change in expected_verdicts}
+        assert verdicts == expected_verdicts, source
+        entries = federation.get_result(kind="exists", variants=[f"GENE1 {change}" for change in expected_verdicts])
+        assert [entry["verdict"] for entry in entries["variants"]] == list(expected_verdicts.values()), source
+    register_records(federation, [gene.format_record(601, 150, "")], "P2", "exact")
+    assert get_verdict(federation, variant="GENE1 c.151_300del") == "present"

@@ -544,4 +544,8 @@ impl VariantCondition for ConsequenceFilter {
     fn may_match(&self, variant: &Variant, sequence: &dyn ContigSequence) -> bool {
         self.classify(variant, VariantAttributes::default(), sequence) != Match::No
     }
+
+    fn is_specific(&self) -> bool {
+        self.is_protein_target()
+    }
 }

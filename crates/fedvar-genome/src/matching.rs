@@ -12,7 +12,7 @@ use crate::interval::Interval;
 use crate::misreading::has_only_bases;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele, is_base, matches_bases};
 use crate::variant::{Variant, VariantAttributes};
-use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
+use crate::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet, VariantClass};
 
 /// Bound the search for the start of a tandem repeat, where left-alignment puts the indels of that repeat.
 const MAX_REPEAT_PERIOD: u64 = 1000;
@@ -52,8 +52,31 @@ pub fn find_stated_end(query: &Variant, other_reading: Option<&Variant>) -> Opti
     (classify_allele(&query.alternate) == AlleleKind::Symbolic).then_some(other.end)
 }
 
+/// Returns the other reading of a left-aligned deletion or duplication whose true breakpoints can be further out.
+pub fn create_unbounded_reading(query: &Variant) -> Variant {
+    let (alternate, length) = match query.alternate.len().checked_sub(query.reference.len()) {
+        Some(length) => ("<DUP>", length),
+        None => ("<DEL>", query.reference.len() - query.alternate.len()),
+    };
+    Variant {
+        position: query.position,
+        reference: "N".into(),
+        alternate: alternate.into(),
+        end: query.position + length as u64,
+    }
+}
+
+/// Returns `other_reading` if it is from [`create_unbounded_reading`].
+pub fn find_unbounded_reading<'a>(query: &Variant, other_reading: Option<&'a Variant>) -> Option<&'a Variant> {
+    other_reading.filter(|other| {
+        classify_allele(&other.alternate) == AlleleKind::Symbolic
+            && classify_allele(&query.alternate) == AlleleKind::Sequence
+    })
+}
+
 impl<'a> VariantMatcher<'a> {
-    /// `other_reading` is the variant that the query's text means in another notation, or with its stated end.
+    /// `other_reading` is the variant that the query's text means in another notation, with its stated end, or
+    /// [without known breakpoints](create_unbounded_reading).
     pub fn new(
         contig: &'a ContigKey,
         query: &'a Variant,
@@ -165,7 +188,10 @@ impl<'a> VariantMatcher<'a> {
         }
         let is_same_event = self.may_be_same_event(variant, class, attributes, mate_position);
         let is_shifted = self.has_unknown_repeat() && class == self.class && may_be_shifted(self.query, variant);
-        let is_related = is_same_event || is_shifted || self.other_reading == Some(variant);
+        let is_related = is_same_event
+            || is_shifted
+            || self.other_reading == Some(variant)
+            || self.covers_unbounded_reading(variant, class);
         let relation = is_related.then_some(Relation::Related);
         // Alleles such as I and D cannot be left-aligned, so their record can be anywhere in the query's repeat.
         let is_overlapping = variant.span().overlaps(self.query.span())
@@ -177,6 +203,15 @@ impl<'a> VariantMatcher<'a> {
             .max(invalid_relation)
             .or_else(|| self.is_related_composite(variant, class).then_some(Relation::Composite))
             .or_else(|| self.is_called_part(variant, class).then_some(Relation::Related))
+    }
+
+    /// Returns whether `variant` deletes or duplicates at least half of the bases of a query without known breakpoints.
+    fn covers_unbounded_reading(&self, variant: &Variant, class: VariantClass) -> bool {
+        find_unbounded_reading(self.query, self.other_reading).is_some_and(|other| {
+            let types = TypeSet::from_variant(other, VariantAttributes::default());
+            let shared_count = other.span().intersect(variant.span()).map_or(0, Interval::base_count);
+            class.list_other_readings().overlaps(types) && 2 * shared_count >= other.span().base_count()
+        })
     }
 
     /// Returns whether a caller can have written only `variant` for the query. One shared SNV shows nothing in a large

@@ -72,10 +72,11 @@ pub(super) fn decompose_composite(
     Some(Decomposition { whole, parts, unaligned_interval: None, cell_count: 2 * haplotype.len() * window.bases.len() })
 }
 
-/// Returns each SNV in `interval`, and at each of its bases an insertion and a deletion with and without a frameshift.
+/// Returns each SNV in `interval`, and at each of its bases indels with and without a frameshift or a stop codon.
 pub fn list_short_changes(interval: Interval, sequence: &dyn ContigSequence) -> Vec<Variant> {
-    const CHANGES: [(usize, &[u8]); 8] =
-        [(1, b"A"), (1, b"C"), (1, b"G"), (1, b"T"), (1, b""), (3, b""), (0, b"A"), (0, b"GCC")];
+    // The last one has a stop codon in each frame of both strands.
+    const CHANGES: [(usize, &[u8]); 9] =
+        [(1, b"A"), (1, b"C"), (1, b"G"), (1, b"T"), (1, b""), (3, b""), (0, b"A"), (0, b"GCC"), (0, b"TTAATTAATTAA")];
     let start = interval.start.saturating_sub(1).max(1);
     let window = Window::read_sequence(start..interval.end + 3, sequence);
     let changes = (1..window.bases.len() - 2).flat_map(|offset| CHANGES.map(|change| (offset, change)));

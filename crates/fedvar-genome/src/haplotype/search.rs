@@ -44,6 +44,9 @@ pub enum Target<'a> {
 /// A condition on variants that depends on the reference.
 pub trait VariantCondition {
     fn may_match(&self, variant: &Variant, sequence: &dyn ContigSequence) -> bool;
+
+    /// Returns whether it names a change, which [`list_short_changes`] need not have.
+    fn is_specific(&self) -> bool;
 }
 
 /// Each variant that overlaps `interval` and is kept.
@@ -69,9 +72,11 @@ impl RegionTarget<'_> {
         let bases = Interval::new(positions.start, positions.end);
         let bases = bases.extend_left(MAX_CLUSTER_GAP).extend_right(MAX_CLUSTER_GAP).intersect(self.interval);
         bases.is_some_and(|bases| {
-            self.condition.zip(sequence).is_none_or(|(condition, sequence)| {
-                list_short_changes(bases, sequence).iter().any(|variant| condition.may_match(variant, sequence))
-            })
+            self.condition.filter(|condition| !condition.is_specific()).zip(sequence).is_none_or(
+                |(condition, sequence)| {
+                    list_short_changes(bases, sequence).iter().any(|variant| condition.may_match(variant, sequence))
+                },
+            )
         })
     }
 

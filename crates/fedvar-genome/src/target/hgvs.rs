@@ -65,6 +65,24 @@ impl TranscriptText<'_> {
         self.positions.iter().all(|position| position.origin == Origin::StartCodon && position.intron_offset == 0)
     }
 
+    /// Returns whether it deletes or duplicates all bases, or all coding bases, of an exon, and states no intronic end.
+    ///
+    /// Reports name the result of an assay of exons so, although the breakpoints are unknown and in the introns.
+    pub fn changes_whole_exon(&self, transcript: &Transcript, sequence: Option<&dyn ContigSequence>) -> bool {
+        let operation = self.operation.to_ascii_lowercase();
+        let is_copy_number_change =
+            (operation.starts_with("del") || operation.starts_with("dup")) && !operation.contains("ins");
+        let [Ok(first), Ok(last)] = self.positions.map(|position| transcript.map_position(position, sequence)) else {
+            return false;
+        };
+        let span = Interval::new(first.min(last), first.max(last));
+        let select_coding_part =
+            |&exon: &Interval| transcript.coding_span.and_then(|coding| coding.intersect(exon)).unwrap_or(exon);
+        is_copy_number_change
+            && self.positions.iter().all(|position| position.intron_offset == 0)
+            && transcript.exons.iter().map(select_coding_part).any(|part| span.contains(part))
+    }
+
     /// Returns the variant on the forward strand of `sequence`, the contig of `transcript`.
     pub fn normalize(
         &self,

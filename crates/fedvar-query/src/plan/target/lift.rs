@@ -3,6 +3,7 @@
 use fedvar_evaluate::Surroundings;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::matching::{create_unbounded_reading, find_unbounded_reading};
 use fedvar_genome::normalize::compute_search_interval;
 use fedvar_genome::target::VariantText;
 use fedvar_genome::variant::Variant;
@@ -62,14 +63,16 @@ impl TargetResolver<'_> {
         let lift_variant = |variant: &Variant| {
             move_lifted_to_x(chain.lift_variant((&contig.key, sequence), variant, &reference)?, assembly, &reference)
         };
+        let is_unbounded = find_unbounded_reading(variant, locus.other_reading.as_ref()).is_some();
         Ok(lift_variant(variant).map(|(key, variant)| {
             let other_reading = locus.other_reading.as_ref().and_then(|other| lift_variant(other).ok());
-            let other_reading = other_reading.filter(|other| other.0 == key);
+            let other_reading = other_reading.filter(|other| other.0 == key).map(|(_, variant)| variant);
+            let other_reading = is_unbounded.then(|| create_unbounded_reading(&variant)).or(other_reading);
             let locus = Locus {
                 interval: compute_search_interval(&variant, reference.get_contig(&key)),
                 surroundings: Some(Surroundings::new(&key, &variant, reference.get_contig(&key))),
                 variant: Some(variant),
-                other_reading: other_reading.map(|(_, variant)| variant),
+                other_reading,
                 ..*locus
             };
             (TargetContig { rank: contig.rank, name: pin.contigs[&key].name.as_str().into(), key }, locus)

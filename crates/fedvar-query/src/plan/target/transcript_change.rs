@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fedvar_consequence::{Agreement, TranscriptModel};
+use fedvar_genome::matching::create_unbounded_reading;
 use fedvar_genome::target::{TargetError, TranscriptText};
 use fedvar_genome::transcript::Transcript;
 use fedvar_reference::{AnnotatedTranscript, Annotation};
@@ -70,7 +71,10 @@ impl TargetResolver<'_> {
         let placed = self.place_transcript(transcript)?;
         let variant =
             self.count_reads(&placed.contig.key, |sequence| change.normalize(placed.model.get_transcript(), sequence))?;
-        let resolved = self.create_locus(placed.contig.clone(), variant, None)?;
+        let is_unbounded =
+            change.changes_whole_exon(placed.model.get_transcript(), self.get_sequence(&placed.contig.key));
+        let other_reading = is_unbounded.then(|| create_unbounded_reading(&variant));
+        let resolved = self.create_locus(placed.contig.clone(), variant, other_reading)?;
         Ok(ResolvedVariant { transcript_id: Some(transcript.id.clone()), ..resolved })
     }
 
