@@ -97,6 +97,10 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [calls-131-reason-of-unknown-carriers](calls-131-reason-of-unknown-carriers.md): `filtered` displaced `no_genotypes` in a combination
 - [calls-132-filtered-without-counts](calls-132-filtered-without-counts.md): A filtered variant had the count 0 instead of `null`
 - [calls-133-overhang-of-the-last-period](calls-133-overhang-of-the-last-period.md): A computed summary has missing calls after a contig's last period
+- [calls-134-one-deletion-as-two-alleles](calls-134-one-deletion-as-two-alleles.md): One heterozygous deletion met `min_dosage` 2
+- [calls-135-singleton-in-a-small-cohort](calls-135-singleton-in-a-small-cohort.md): The only carrier made a variant too common
+- [calls-136-indel-beside-a-structural-record](calls-136-indel-beside-a-structural-record.md): A spelled indel was absent beside a structural caller's record of it
+- [calls-137-uncounted-carrier-of-all](calls-137-uncounted-carrier-of-all.md): `combine: all` missed possible carriers of a present entry
 - [clients-101-page-drops-conditions](clients-101-page-drops-conditions.md): The page dropped "Two alleles or more" and showed "Present"
 - [clients-102-repeated-option](clients-102-repeated-option.md): A repeated file option kept only its last value
 - [clients-103-split-waiting-list](clients-103-split-waiting-list.md): The ID of an interrupted split list had only its first part

@@ -24,7 +24,14 @@ A summary of 0.4 has neither the rows nor the longer classes, so it stays consis
 Each repeat with such a person adds up to four rows, and about 80 bytes of resident keys. The generated data has no long repeats, so their number in real genomes is not measured.
 0.4 refuses a summary with such rows, which it would count wrongly.
 
-**What remains.** A substitution of 65 to 999 bases is counted at its first 64, and a structural variant of that size at its POS. An indel in a perfect repeat of over 10 kb is counted at its first 64 too: without that bound, a test whose reference is 156 Mb of `A` timed out. The manual states these. An update of one shard of a
+**What remains.** A substitution of 65 to 999 bases is counted at its first 64, and a structural variant of that size at its POS. An indel in a perfect repeat of over 10 kb is counted at its first 64 too: without that bound, a test whose reference is 156 Mb of `A` timed out. The manual states these, and they were left for these reasons:
+
+- No verdict depends on them. A witness is tested at every base, which `test_verdict_needs_every_base_where_counts_use_the_first` shows for a substitution of 200 bases and a repeat of 12 kb.
+- Carriers and alleles come from the variant's own lines, so only the division of the others into called and missing depends on the bases.
+- A normalized substitution changes its first base, so a person with a reference call at the first 64 does not carry it, and belongs in the denominator. An indel in a repeat is different, because it can be written at any unit.
+- For a repeat of over 10 kb the denominator can be too high. It must be perfect, with a unit of under 50 bases, and no short read could call an indel in it. Whether a human reference has one was not measured.
+
+An update of one shard of a
 summary reads the 1,000 bases around it, so a longer repeat across that edge needs `--rebuild`.
 
 **Test.** `tests/counts/test_long_repeats.py` compares lookups, lists, rows, groups and hot blocks with a model of each base, on files, both kinds of summary and resident counts,

@@ -16,6 +16,7 @@ Keys, hot blocks, masks, groups and files' summaries already handle possible row
 | A row for the indel of two units | The lines can also be duplicates, and with a third indel they form other lengths. |
 
 **Cost.** Beside a person's duplicate lines of an indel in a repeat, a miss of another short indel in that repeat is inconclusive. SNVs, indels with one placement, lines in two files and lines in trans change no verdict.
+The case `indel-left-alignment` has expected this wrong "absent" since 0.2. It now expects no verdict there, and "absent" for two units beside one line.
 A summary of 0.4 lacks the row until it is written again.
 
 **Test.** `test_variant_on_both_haplotypes_may_have_two_copies`. `tests/variants/test_repeated_lines.py` has files, both kinds of summary, an update, hot blocks, `people`, `pass_only` and a withdrawal.

@@ -199,3 +199,32 @@ def test_combination_needs_a_person_who_is_called_in_the_whole_repeat(federation
     )
     variants = ["chr1:3000:TCAG:T", format_variant(create_snv(sequence, 4000))]
     assert get_verdict(federation, variants=variants, combine="all") == ["no_genotypes"]
+
+
+@pytest.mark.parametrize("has_summary", [False, True])
+def test_verdict_needs_every_base_where_counts_use_the_first(federation, has_summary):
+    """A substitution of 200 bases, and a deletion in a repeat of 12 kb."""
+    sequence = register_gene(federation, BASE_COUNT, [(10_000, "T" + "CAG" * 4000 + "T")])
+    substitution = (5000, sequence[4999:5199], sequence[4999:5199].translate(str.maketrans("ACGT", "CATG")))
+    variants = [format_variant(substitution), "chr1:10000:TCAG:T"]
+    for name, depth, expected in (("gaps", 0, ["no_genotypes"]), ("whole", 30, "absent")):
+        blocks = [
+            (1, 5149, 30),
+            (5150, 5150, depth),
+            (5151, 20_999, 30),
+            (21_000, 21_000, depth),
+            (21_001, BASE_COUNT, 30),
+        ]
+        source = [federation.write_vcf(name, "P1", [format_block(sequence, *block) for block in blocks], HEADER_LINES)]
+        if has_summary:
+            federation.write_table("files.tsv", *source)
+            federation.run_command("summarize", "--manifest=files.tsv", f"--output={name}", REFERENCE)
+            source = ["--summary", name]
+        federation.add_dataset(*source, "--replace")
+
+        def check_verdicts(expected=expected):
+            for kind in ("exists", "count"):
+                assert [get_verdict(federation, kind=kind, variant=variant) for variant in variants] == [expected] * 2
+
+        federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 600})
+        repeat_until_hot(federation, check_verdicts, ["chr1:1000-2000"])

@@ -78,7 +78,8 @@ def test_rare_loss_of_function_carriers_are_counted(client):
         return result.verdict, result.carrier_count
 
     # Each small variant has 1 carrier in 6 people. The deletion has 1 in the 3 who are covered for it.
-    assert [count_carriers(limit) for limit in (0.4, 0.2, 0.1)] == [("present", 3), ("present", 2), ("absent", 0)]
+    expected = [("present", 3), ("present", 2), ("inconclusive", 0), ("absent", 0)]
+    assert [count_carriers(limit) for limit in (0.4, 0.2, 0.1, 0)] == expected
 
 
 @pytest.mark.parametrize("conditions", [{"consequences": ["lof"]}, {"max_carrier_frequency": 0.5}])

@@ -3,6 +3,7 @@
 from support.simple_gene import HEADER_LINES, create_snv, format_record, get_verdict, list_people, register_gene
 from support.sources import write_sources
 
+RELATED = ["related_variants"]
 TWO_ALLELES = {"gene": "GENE1", "feature": "cds", "min_dosage": 2}
 
 
@@ -26,14 +27,14 @@ def test_half_call_may_have_a_second_allele(federation):
         format_record(create_snv(sequence, 5000), "0/0 0/1"),
     ]
     federation.add_dataset(federation.write_vcf("cohort", "A B", records))
-    assert get_verdict(federation, **TWO_ALLELES) == ["related_variants"]
+    assert get_verdict(federation, **TWO_ALLELES) == RELATED
     assert get_verdict(federation, **TWO_ALLELES | {"min_dosage": 3}) == "absent"
     assert get_verdict(federation, region="chr1:4000-6000", min_dosage=2) == "absent"
 
 
 def test_variant_on_both_haplotypes_may_have_two_copies(federation):
     sequence = register_gene(federation)
-    for second_call, expected in (("0|1:1", ["related_variants"]), ("1|0:1", "absent")):
+    for second_call, expected in (("0|1:1", RELATED), ("1|0:1", "absent")):
         records = [format_record(create_snv(sequence, 1050), call, keys="GT:PS") for call in ("1|0:1", second_call)]
         federation.add_dataset(federation.write_vcf("person", "P", records), "--replace")
         assert get_verdict(federation, **TWO_ALLELES) == expected
@@ -106,3 +107,43 @@ def test_sex_decides_the_ploidy_that_a_copy_number_leaves_open(federation):
                 assert federation.get_result(region=region)["allele_count"] == expected[0]
                 result = federation.get_result(variant=f"chrX:{position}:N:{row['alt']}")
                 assert [result[name] for name in names] == expected[:-1]
+
+
+def format_structural_records(*alleles):
+    """Each of `alleles` has a position, an ALT, an end or `None`, and a call."""
+    return [
+        format_record((position, "N", alternate), call, info=f"END={end}" if end else ".")
+        for position, alternate, end, call in alleles
+    ]
+
+
+def test_calls_that_can_be_one_structural_variant_do_not_add_up(federation):
+    sequence = register_gene(federation, 100_000)
+    first_records = format_structural_records(
+        (5800, "<DEL>", 6700, "0/1"),
+        (10_000, "N[chr1:17001[", None, "0/1"),
+        (17_001, "]chr1:10000]N", None, "0/1"),
+        (20_000, "<INS>", None, "0/1"),
+        (30_000, "<DEL>", 31_000, "0/1"),
+        (31_101, "<DEL>", 32_000, "0/1"),
+        (40_000, "<DEL>,<DUP>", 41_000, "1/2"),
+        (50_000, "<DEL>", 51_000, "0/1"),
+        (60_000, "<DEL>", 61_000, "1/1"),
+    )
+    insertions = ",".join(sequence[69_999] + base * length for base, length in (("C", 60), ("C", 90)))
+    first_records.append(format_record((70_000, sequence[69_999], insertions), "1/2"))
+    second_records = format_structural_records((5750, "<DEL>", 6760, "0/1"), (20_010, "<INS:ME>", None, "0/1"))
+    second_records.append(format_record(create_snv(sequence, 50_500), "0/1"))
+    second_records += format_structural_records((60_010, "<DEL>", 61_010, "0/1"))
+    records_by_name = {"first": first_records, "second": second_records}
+    names = [federation.write_vcf(name, "P", records, HEADER_LINES) for name, records in records_by_name.items()]
+    federation.write_table("files.tsv", *names)
+    federation.run_command("summarize", "--manifest=files.tsv", "--output=summary", "--reference=reference.fa")
+    for source in (names, ["--summary", "summary"]):
+        federation.add_dataset(*source, "--replace")
+        for start in (0, 9500, 19_500):
+            assert get_verdict(federation, region=f"chr1:{start + 1}-{start + 9000}", min_dosage=2) == RELATED
+        for start in (29_500, 39_500, 49_500, 59_500, 69_500):
+            assert get_verdict(federation, region=f"chr1:{start}-{start + 9000}", min_dosage=2) == "present", start
+        verdicts = [get_verdict(federation, region="chr1:1-25000", min_dosage=dosage) for dosage in (3, 4, 6)]
+        assert verdicts == ["present", RELATED, RELATED]

@@ -1,16 +1,8 @@
 """The frequency that `max_carrier_frequency` tests."""
 
 import pytest
-from support.simple_gene import (
-    EXONS,
-    STOP_GAINED,
-    create_snv,
-    format_record,
-    format_variant,
-    get_verdict,
-    list_people,
-    register_gene,
-)
+from support import simple_gene
+from support.simple_gene import STOP_GAINED, create_snv, format_record, get_verdict, list_people, register_gene
 
 RARE_LOSS_OF_FUNCTION = {"gene": "GENE1", "filter": {"consequences": ["lof"], "max_carrier_frequency": 0.05}}
 
@@ -39,13 +31,13 @@ def test_dataset_without_the_column_is_in_the_frequency(federation, biobank_site
 
 
 def test_singleton_outside_the_targets_of_a_merged_file_is_off_target(federation):
-    sequence, donor = register_gene(federation), (EXONS[0][1] + 1, "G", "A")
+    sequence, donor = register_gene(federation), (simple_gene.EXONS[0][1] + 1, "G", "A")
     records = [format_record(donor, format_calls(1, 0, 39))]
     records.append(format_record(create_snv(sequence, 2050), format_calls(20, 0, 20)))
-    federation.write_table("panel.bed", *(f"chr1 {start - 1} {end}" for start, end in EXONS))
+    federation.write_table("panel.bed", *(f"chr1 {start - 1} {end}" for start, end in simple_gene.EXONS))
     name = federation.write_vcf("merged", list_people(40), records)
     federation.add_dataset(name, "--assay=merged", "--targets=panel.bed", whole_genome=False)
-    result = federation.get_result(variant=format_variant(donor))
+    result = federation.get_result(variant=simple_gene.format_variant(donor))
     assert (result["off_target_carrier_count"], result["carrier_frequency"]) == (1, None)
     assert federation.get_result(**RARE_LOSS_OF_FUNCTION)["carrier_count"] == 1
 
@@ -104,3 +96,16 @@ def test_contig_of_only_datasets_without_the_column_is_refused(federation):
     assert federation.run_query(**request)["error"]["code"] == "no_coverage"
     document = federation.run_query(**request, filter={"max_carrier_frequency": 0.5})
     assert document["error"]["code"] == "no_coverage"
+
+
+@pytest.mark.parametrize("status", ["PASS", "LowQual"])
+def test_one_carrier_does_not_show_that_a_variant_is_common(federation, status):
+    """Among ten people, no variant can meet the limit."""
+    register_gene(federation)
+    reason = "related_variants" if status == "PASS" else "filtered"
+    for carrier_count, expected in ((1, [reason]), (2, "absent")):
+        records = [format_record(STOP_GAINED, format_calls(carrier_count, 10 - carrier_count), status)]
+        federation.add_dataset(federation.write_vcf(f"lab{carrier_count}", list_people(10), records), "--replace")
+        assert get_verdict(federation, **RARE_LOSS_OF_FUNCTION, pass_only=True) == expected
+        row_filter = {"consequences": ["lof"], "max_carrier_frequency": 0}
+        assert get_verdict(federation, gene="GENE1", filter=row_filter, pass_only=True) == "absent"

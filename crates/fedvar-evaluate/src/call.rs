@@ -213,6 +213,19 @@ impl Call {
         self.facts.iter().filter(move |&(_, is_passing)| is_passing || !pass_only).map(|(fact, _)| fact)
     }
 
+    /// Returns the hash and the called alleles of each distinct [`LineFact::RecordCopies`], and its copies.
+    pub(crate) fn list_record_copies(&self, pass_only: bool) -> Vec<((u64, u8), u8)> {
+        let mut copies = Vec::from_iter(self.iter_facts(pass_only).filter_map(|fact| match fact {
+            LineFact::RecordCopies { genotype_hash, copy_count, called_count } => {
+                Some(((genotype_hash, called_count), copy_count))
+            }
+            _ => None,
+        }));
+        // A record that passes FILTER and an equal one that fails have the same fact.
+        copies.dedup();
+        copies
+    }
+
     #[inline]
     pub(crate) fn has_withdrawn_evidence(&self, pass_only: bool) -> bool {
         self.iter_facts(pass_only).any(|fact| fact == LineFact::WithdrawnEvidence)

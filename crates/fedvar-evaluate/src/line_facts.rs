@@ -10,7 +10,7 @@ use crate::quality::CallQuality;
 pub enum LineFact {
     /// The line calls the person, in a file whose profile shares the last profile bit and has this index.
     SharedBitProfile(u32),
-    /// The person carries this ALT and another of the same symbolic type on one record. `genotype_hash` is equal for
+    /// The person carries this structural ALT and another on one record. `genotype_hash` is equal for
     /// those ALTs, and identifies them with their copies.
     RecordCopies { genotype_hash: u64, copy_count: u8, called_count: u8 },
     /// The line has no GT, and its file has several columns, so any of them can be the carrier. `people_hash`

@@ -160,6 +160,12 @@ impl Lookup {
         RowKey { span: Interval::new(key.span.start, key.span.end.max(end)), ..key }
     }
 
+    /// Returns whether it looks up a structural variant whose end the query gives.
+    pub(crate) fn has_extent(&self) -> bool {
+        let end = find_stated_end(&self.variant, self.other_reading.as_deref()).unwrap_or(self.variant.end);
+        end > self.variant.position && !self.is_small_variant()
+    }
+
     pub(crate) fn is_spelled_structural(&self) -> bool {
         let key = RowKey::new(&self.variant, Default::default());
         !TypeSet::SMALL.contains(key.classify()) && classify_allele(key.alternate) == AlleleKind::Sequence

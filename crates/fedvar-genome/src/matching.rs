@@ -4,6 +4,7 @@ mod structural;
 
 use std::sync::OnceLock;
 
+pub use self::structural::MAX_BREAKPOINT_DISTANCE;
 use self::structural::{StructuralEvent, compute_max_shift, is_near, matches_structural_allele, widen_interval};
 use crate::breakend::{Breakend, is_same_anchor};
 use crate::contig::ContigKey;
@@ -186,7 +187,8 @@ impl<'a> VariantMatcher<'a> {
         if !is_on_contig {
             return None;
         }
-        let is_same_event = self.may_be_same_event(variant, class, attributes, mate_position);
+        let is_same_event = self.may_be_same_event(variant, class, attributes, mate_position)
+            || self.may_be_misplaced_indel(variant, class);
         let is_shifted = self.has_unknown_repeat() && class == self.class && may_be_shifted(self.query, variant);
         let is_related = is_same_event
             || is_shifted

@@ -21,7 +21,7 @@ use crate::lookup_results::LookupResults;
 use crate::operation::Lookup;
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
 use crate::strata::Group;
-use crate::{EvaluateError, LineFact, Reason};
+use crate::{EvaluateError, Reason};
 
 /// What the lookups of one task share.
 #[derive(Default)]
@@ -187,13 +187,17 @@ impl Evaluator<'_> {
             witness_key.span.end = key.span.end.min(lookup.interval.end);
             result.has_witness =
                 self.find_witness(&witness_key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
-            if self.has_divided_variant(&key, &matcher, &nearby_rows)? {
-                result.reasons |= Reason::RelatedVariants;
-            }
             for row in &overlapping_rows {
                 if self.count_row(row, &mut decoder)?.counts.exists() {
                     result.overlapping_variants.push(row.key.compute_hash());
                 }
+            }
+        }
+        // In a combination, the further carriers of an entry with a hit can carry the other entries.
+        if lookup.has_extent() && !is_mate_search && (!result.counts.exists() || self.options.returns_carriers) {
+            nearby_rows.retain(|row| !result.counts.exists() || !matcher.matches(&row.key.to_variant()));
+            if self.has_divided_variant(&key, &matcher, &nearby_rows)? {
+                result.reasons |= Reason::RelatedVariants;
             }
         }
         result.set_details(details);
@@ -324,16 +328,9 @@ impl Evaluator<'_> {
 /// Returns the highest dosage that the ALTs of one record add up to in the `classes` of one person.
 fn sum_record_copies<'a>(classes: impl Iterator<Item = &'a CallClass>, pass_only: bool) -> Option<(u8, bool)> {
     let mut sums = BTreeMap::<_, u8>::new();
-    for class in classes {
-        // A record that passes FILTER and an equal one that fails have the same fact.
-        let mut facts: Vec<_> = class.call.iter_facts(pass_only).collect();
-        facts.dedup();
-        for fact in facts {
-            if let LineFact::RecordCopies { genotype_hash, copy_count, called_count } = fact {
-                let sum = sums.entry((genotype_hash, called_count)).or_default();
-                *sum = sum.saturating_add(copy_count);
-            }
-        }
+    for (record, copy_count) in classes.flat_map(|class| class.call.list_record_copies(pass_only)) {
+        let sum = sums.entry(record).or_default();
+        *sum = sum.saturating_add(copy_count);
     }
     sums.into_iter().map(|((_, called_count), sum)| (sum, sum == called_count)).max()
 }

@@ -8,7 +8,7 @@ use super::{Evaluator, select_blocks, visit_rows};
 use crate::answer::{GroupTotals, RegionAnswer, RegionTotals, TaskAnswer};
 use crate::block::{Block, ClassMembers, Detail, Row, Totals};
 use crate::coverage::Coverage;
-use crate::dosages::RegionDosages;
+use crate::dosages::{RecordDosages, RegionDosages, StructuralEvent};
 use crate::key::RowKey;
 use crate::operation::{Operation, Selection};
 use crate::quality::{CallFilter, CallQuality, has_call_quality};
@@ -301,7 +301,7 @@ impl Evaluator<'_> {
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
         let (mut dosages, mut carriers) = (RegionDosages::new(self.options.min_dosage), SampleSet::default());
-        let decoder = &mut SetDecoder::default();
+        let (decoder, mut record_dosages) = (&mut SetDecoder::default(), RecordDosages::default());
         visit_rows(blocks, selection, |row| {
             if !self.options.keeps_variant(&row.key, self.sequence) {
                 return Ok(ControlFlow::Continue(()));
@@ -310,16 +310,25 @@ impl Evaluator<'_> {
             let has_uncounted_evidence = self.count_row(&row, decoder)?.counts.has_uncounted_evidence();
             answer.evidence.add_reason_if(has_uncounted_evidence, Reason::RelatedVariants);
             self.insert_judged_carriers(&row, decoder, [&mut carriers, &mut answer.unknown_quality_carriers])?;
+            let event = StructuralEvent::from_key(self.contig, &row.key);
             row.visit_members(Detail::Carriers, self.strata.number_count(), decoder, |class, _, members| {
                 let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
                 let genotype = class.call.get_genotype_for_ploidy(self.options.pass_only, ploidy);
                 if let (1.., ClassMembers::Known(people)) = (genotype.copy_count, members) {
-                    dosages.add_carriers(genotype, class.call.has_both_haplotypes(), people);
+                    dosages.add_carriers(genotype, class.call.has_both_haplotypes(), event, people);
+                    if let Some(event) = event {
+                        record_dosages.add_carriers(
+                            class.call.list_record_copies(self.options.pass_only),
+                            event,
+                            people,
+                        );
+                    }
                 }
                 Ok(())
             })?;
             Ok(ControlFlow::Continue(()))
         })?;
+        dosages.add_records(record_dosages);
         self.distribute_carriers(&carriers, answer);
         if let Some(people) = self.unite_groups() {
             dosages.retain_people(&people);

@@ -680,7 +680,7 @@ impl<'a> RecordCollector<'a> {
             if self.selected_alleles.len() > 1 {
                 self.merge_equal_alleles(site)?;
             }
-            if self.record.has_symbolic_allele && self.selected_alleles.len() > 1 {
+            if self.selected_alleles.len() > 1 {
                 self.batch.hash_siblings(&self.selected_alleles, self.genotypes);
             }
             if !self.selected_alleles.is_empty() {

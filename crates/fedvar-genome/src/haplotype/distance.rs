@@ -75,14 +75,13 @@ pub(super) fn compute_counted_distance(
         (1, 1) => model.mismatch,
         (0, length) | (length, 0) => model.compute_gap_cost(length),
         _ if model.compute_gap_cost(first.len().abs_diff(second.len())) > max_cost => return None,
-        _ => return search_wavefronts(first, second, model, max_cost, cell_count),
+        _ => return search_wavefronts([first, second], model, max_cost, cell_count),
     };
     (cost <= max_cost).then_some(cost)
 }
 
 fn search_wavefronts(
-    first: &[u8],
-    second: &[u8],
+    [first, second]: [&[u8]; 2],
     model: CostModel,
     max_cost: usize,
     cell_count: &mut usize,

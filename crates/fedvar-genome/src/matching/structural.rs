@@ -9,10 +9,12 @@ use crate::interval::Interval;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele, compute_search_interval, get_symbolic_id};
 use crate::possible_interval::{Placement, PossibleInterval};
 use crate::variant::{Variant, VariantAttributes};
-use crate::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet, VariantClass, is_spelled_inversion};
+use crate::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet, VariantClass, is_spelled_inversion, is_tandem_repeat};
 
 /// The largest distance between two calls of one breakpoint.
-const MAX_BREAKPOINT_DISTANCE: u64 = 100;
+pub const MAX_BREAKPOINT_DISTANCE: u64 = 100;
+/// Structural callers report indels from this length on, and can spell them one base off.
+const MIN_IMPRECISE_LENGTH: usize = 30;
 
 impl VariantMatcher<'_> {
     /// Returns whether the variant of `possible`, on the query's contig, may be the query.
@@ -32,7 +34,14 @@ impl VariantMatcher<'_> {
             };
             return possible.types.overlaps(types) && possible.interval.overlaps(bases);
         }
-        let Some(StructuralEvent { span, max_shift, .. }) = self.event else { return false };
+        let Some(StructuralEvent { span, max_shift, .. }) = self.event else {
+            // A longer duplication can be the reading of an insertion, whose own row decides.
+            let is_long_copy =
+                possible.types == Duplication.into() && possible.interval.base_count() > MIN_STRUCTURAL_LENGTH;
+            return possible.placement == Placement::Span
+                && !is_long_copy
+                && possible.to_symbolic_variant(|_| 0).is_some_and(|variant| self.relates_symbolic_form(variant));
+        };
         // Near the position at which a shifted variant is written, its own row decides.
         let is_decided_by_row = possible.find_written_position().is_some_and(|position| is_near(position, span.start));
         if is_decided_by_row {
@@ -46,18 +55,33 @@ impl VariantMatcher<'_> {
                 && starts.contains(&possible.interval.start)
                 && possible.types.overlaps(class.list_other_readings());
         }
-        if let Some(mut variant) = possible.to_symbolic_variant(|_| span.start) {
-            // A REF that contradicts the reference would be related to every query that it overlaps.
-            if let Some(base) = self.sequence.and_then(|sequence| sequence.get_base(variant.position)) {
-                variant.reference = char::from(base).to_compact_string();
-            }
-            return self.matches(&variant)
-                || self.relate(self.contig, &variant, VariantAttributes::default()).is_some();
+        if let Some(variant) = possible.to_symbolic_variant(|_| span.start) {
+            return self.relates_symbolic_form(variant);
         }
         let class = VariantClass::classify_for_coverage(&self.query.reference, &self.query.alternate);
         let has_type = class == Breakend || possible.types.overlaps(class.list_other_readings().union(Breakend.into()));
         let breakpoints = [span.start, span.end].map(|position| Interval::new(position, position + max_shift));
         has_type && breakpoints.iter().any(|&breakpoint| widen_interval(breakpoint).overlaps(possible.interval))
+    }
+
+    /// `variant` stands for a possible interval.
+    fn relates_symbolic_form(&self, mut variant: Variant) -> bool {
+        // A REF that contradicts the reference would be related to every query that it overlaps.
+        if let Some(base) = self.sequence.and_then(|sequence| sequence.get_base(variant.position)) {
+            variant.reference = char::from(base).to_compact_string();
+        }
+        self.matches(&variant) || self.relate(self.contig, &variant, VariantAttributes::default()).is_some()
+    }
+
+    /// Returns whether both are short indels of an imprecise length that differ by at most one base, and their repeats overlap.
+    pub(super) fn may_be_misplaced_indel(&self, variant: &Variant, class: VariantClass) -> bool {
+        let [length, query_length] =
+            [variant, self.query].map(|variant| variant.reference.len().abs_diff(variant.alternate.len()));
+        class == self.class
+            && length.abs_diff(query_length) <= 1
+            && length.max(query_length) >= MIN_IMPRECISE_LENGTH
+            && matches!(class, VariantClass::ShortInsertion | VariantClass::ShortDeletion)
+            && compute_repeat_span(variant, class, self.sequence).overlaps(self.repeat_span)
     }
 
     /// Returns false if neither the query nor `variant` is structural.
@@ -68,6 +92,15 @@ impl VariantMatcher<'_> {
         attributes: VariantAttributes,
         mate_position: Option<u64>,
     ) -> bool {
+        if is_repeat_allele(variant) && may_change_repeat((self.query, self.class), self.repeat_span, variant.span()) {
+            return true;
+        }
+        if let Some(event) = self.event.filter(|_| is_repeat_allele(self.query)) {
+            let locus = event.span.extend_right(if event.length.is_none() { MIN_STRUCTURAL_LENGTH } else { 0 });
+            if may_change_repeat((variant, class), compute_repeat_span(variant, class, self.sequence), locus) {
+                return true;
+            }
+        }
         match StructuralEvent::from_variant(variant, class, attributes, self.sequence) {
             Some(event) => self.is_same_event(variant, event, mate_position),
             None => self.event.filter(|_| !self.class.is_spelled()).is_some_and(|mut event| {
@@ -232,6 +265,19 @@ pub(super) fn matches_structural_allele(query: &str, alternate: &str) -> bool {
     }
     let parse = |allele| Breakend::parse(allele).filter(|_| classify_allele(allele) == AlleleKind::Breakend);
     query == alternate || parse(query).zip(parse(alternate)).is_some_and(|(left, right)| left.is_equivalent(&right))
+}
+
+fn is_repeat_allele(variant: &Variant) -> bool {
+    get_symbolic_id(&variant.alternate).is_some_and(is_tandem_repeat)
+}
+
+/// Returns whether a variant with `repeat_span` is a spelled indel that can change the length of the tandem repeat at `locus`.
+/// The span of an allele such as `<STR43>` is its whole locus, and tells nothing about that change.
+fn may_change_repeat((variant, class): (&Variant, VariantClass), repeat_span: Interval, locus: Interval) -> bool {
+    use VariantClass::*;
+    matches!(class, ShortInsertion | LongInsertion | ShortDeletion | LongDeletion)
+        && variant.span().base_count() <= locus.base_count()
+        && repeat_span.overlaps(locus)
 }
 
 fn get_type_name(variant: &Variant) -> Option<&str> {

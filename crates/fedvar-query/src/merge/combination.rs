@@ -26,6 +26,8 @@ pub(super) struct Combination {
     lookup_count: usize,
     /// The lookups whose variant a sites-only file covers.
     sites_only_count: usize,
+    /// The lookups with a hit, or with a carrier whose values are unknown.
+    pub carried_count: usize,
     /// Those that apply to an entry with a hit too.
     pub reasons: Reasons,
 }
@@ -78,6 +80,8 @@ impl Combination {
                 group.allele_count += u64::from(*length) * u64::from(counts.allele_count.cast_unsigned());
             }
             self.lookup_count += *length as usize;
+            let is_carried = result.counts.exists() || result.reasons.contains(Reason::UnknownValues);
+            self.carried_count += *length as usize * usize::from(is_carried);
             self.sites_only_count += *length as usize * usize::from(result.is_covered_by_sites_only_file);
         }
     }

@@ -220,7 +220,7 @@ impl DatasetTotals {
             self.has_unknown_carriers = has_uncounted_evidence && self.hit_count >= variant_count;
             self.evidence.witnesses.has_witness = self.can_show_combination;
             self.evidence.add_reason_if(self.has_unknown_carriers, Reason::NoGenotypes);
-            if self.hit_count >= variant_count {
+            if combination.carried_count >= variant_count {
                 self.evidence.reasons |= combination.reasons;
                 self.has_possible_hit = self.evidence.has_possible_hit();
             }

@@ -56,6 +56,18 @@ fn exceeds_frequency(plan: &Plan, totals: &VariantTotals, added_count: u64) -> b
     totals.compute_carrier_frequency() > plan.max_rare_frequency
 }
 
+/// Returns the most carriers with whom a variant may be rare however few people are genotyped. If one carrier exceeds
+/// a positive limit, no variant can pass it, so failing shows nothing.
+fn get_singleton_count(plan: &Plan) -> u32 {
+    (plan.max_rare_frequency > Some(0.0)).into()
+}
+
+/// Returns whether `carrier_count` is too many even among all `person_count` people.
+fn is_common_among_all(plan: &Plan, carrier_count: u64, person_count: u64) -> bool {
+    carrier_count > get_singleton_count(plan).into()
+        && Some(carrier_count as f64 / person_count as f64) > plan.max_rare_frequency
+}
+
 /// Returns whether a variant fails `max_carrier_frequency`. In a call set without any reference call, a missing call
 /// probably stands for one, so the variant must also fail with those.
 fn fails_frequency(plan: &Plan, alternate: &str, totals: &VariantTotals) -> bool {
@@ -85,12 +97,12 @@ impl CommonVariants {
     ) {
         // A hidden carrier who is not missing can be off target.
         let carrier_count = count_hidden_carriers(plan, counts).min(counts.missing_sample_count);
-        if Some(f64::from(carrier_count) / person_count as f64) > plan.max_rare_frequency {
+        if is_common_among_all(plan, carrier_count.max(0) as u64, person_count) {
             self.certain.push((contig_index, key.to_variant()));
         }
     }
 
-    /// Adds a row of a region if it fails the limit of `plan`. It is possibly rare if it would pass with the uncovered
+    /// Adds a row of a region if it fails the limit of `plan`. It is possibly rare if it has one carrier, or would pass with the uncovered
     /// and missing people of its carriers' datasets as reference, whom `count_unexamined_people` returns. That is slow,
     /// so it is called only if `count_people`, all people of those datasets, would change the outcome.
     pub(super) fn add_row(
@@ -104,8 +116,10 @@ impl CommonVariants {
             // In any dataset, a missing call can be a reference call that an option hides.
             let hides_calls = plan.echo.pass_only || plan.echo.calls == Some(Calls::HighQuality);
             let hidden_count = totals.missing_sample_count.filter(|_| hides_calls).unwrap_or(0);
-            let is_common = exceeds_frequency(plan, totals, hidden_count + count_people())
-                || exceeds_frequency(plan, totals, hidden_count + count_unexamined_people());
+            let carrier_count = totals.carrier_count.saturating_sub(totals.off_target_carrier_count);
+            let is_common = carrier_count > get_singleton_count(plan).into()
+                && (exceeds_frequency(plan, totals, hidden_count + count_people())
+                    || exceeds_frequency(plan, totals, hidden_count + count_unexamined_people()));
             if is_common { &mut self.certain } else { &mut self.possibly_rare }.push((contig_index, key.to_variant()));
         }
     }
@@ -130,12 +144,13 @@ impl Merger<'_> {
             }
             person_count += u64::from(dataset.count_people());
         }
-        carrier_counts.retain(|_, &mut count| Some(count as f64 / person_count as f64) > self.plan.max_rare_frequency);
+        carrier_counts.retain(|_, &mut count| is_common_among_all(self.plan, count, person_count));
         let intervals = carrier_counts.into_keys();
         variants
             .certain
             .extend(intervals.map(|(contig_index, possible)| (contig_index, possible.to_excluded_variant())));
-        variants.max_rare_carrier_count = (self.plan.max_rare_frequency.unwrap_or(0.0) * person_count as f64) as u32;
+        let max_carrier_count = (self.plan.max_rare_frequency.unwrap_or(0.0) * person_count as f64) as u32;
+        variants.max_rare_carrier_count = max_carrier_count.max(get_singleton_count(self.plan));
         variants.certain.sort_unstable();
         variants.possibly_rare.sort_unstable();
         variants

@@ -27,8 +27,8 @@ pub(super) fn add_undecided_people(answer: &mut TaskAnswer, undecided_answer: Ta
 
 fn add_to_lookup(mut result: LookupResult, undecided: LookupResult) -> LookupResult {
     let (mut evidence, details) = (undecided.to_full_evidence(false), undecided.details.unwrap_or_default());
-    let has_other_record = evidence.counts.has_uncounted_evidence && !result.counts.has_uncounted_evidence();
-    evidence.add_reason_if(has_other_record, Reason::RelatedVariants);
+    // Beside a hit too, because such a person can carry the other entries of a combination.
+    evidence.add_reason_if(evidence.counts.has_uncounted_evidence, Reason::RelatedVariants);
     evidence.add_reason_if(evidence.counts.has_carrier, Reason::UnknownValues);
     result.reasons |= evidence.reasons;
     if evidence.counts.has_carrier || !details.unfiltered_carriers.is_empty() || details.has_hidden_record {

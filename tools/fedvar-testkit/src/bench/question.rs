@@ -116,14 +116,18 @@ pub(super) fn is_rare(counts: &Counts) -> bool {
     counts.compute_carrier_frequency() <= Some(MAX_CARRIER_FREQUENCY)
 }
 
-/// Returns by site whether somebody carries a variant of a burden that is rare only with the uncovered and the missing
+fn count_max_rare_carriers(oracle: &Oracle) -> u64 {
+    ((MAX_CARRIER_FREQUENCY * f64::from(oracle.model.person_count)) as u64).max(1)
+}
+
+/// Returns by site whether somebody carries a variant of a burden that has one carrier, or is rare only with the uncovered and the missing
 /// people of its carriers' datasets as reference.
 pub(super) fn find_possibly_rare_sites(oracle: &Oracle, query: &Query) -> Vec<bool> {
     let Origin::Question(question @ Question::Burden(_)) = query.origin else {
         return vec![false; oracle.model.options.site_count];
     };
     let (contig_index, intervals) = question.get_intervals(oracle.model, &query.target);
-    let max_carrier_count = (MAX_CARRIER_FREQUENCY * f64::from(oracle.model.person_count)) as u64;
+    let max_carrier_count = count_max_rare_carriers(oracle);
     let rows = intervals.iter().flat_map(|&interval| oracle.iter_rows(contig_index, interval));
     let rows = rows.filter(|row| {
         !is_rare(&row.counts) && row.counts.carrier_count - row.counts.off_target_carrier_count <= max_carrier_count
@@ -131,7 +135,8 @@ pub(super) fn find_possibly_rare_sites(oracle: &Oracle, query: &Query) -> Vec<bo
     let rows = rows.filter(|row| {
         let unlisted_sample_count =
             row.counts.unlisted_sample_count + oracle.count_unexamined_people(contig_index, &row.to_variant());
-        is_rare(&Counts { unlisted_sample_count, ..row.counts })
+        row.counts.carrier_count - row.counts.off_target_carrier_count == 1
+            || is_rare(&Counts { unlisted_sample_count, ..row.counts })
     });
     let variants = rows.map(|row| row.to_variant()).sorted().dedup().collect_vec();
     let carrier_counts = oracle.count_carriers_by_site(&oracle.count_variants(contig_index, &variants).carriers);
@@ -144,7 +149,7 @@ pub(super) fn find_sites_with_rare_pairs(oracle: &Oracle, query: &Query) -> Vec<
     let mut has_pair = vec![false; oracle.model.options.site_count];
     let Origin::Question(question @ Question::Burden(_)) = query.origin else { return has_pair };
     let (contig_index, intervals) = question.get_intervals(oracle.model, &query.target);
-    let max_carrier_count = (MAX_CARRIER_FREQUENCY * f64::from(oracle.model.person_count)) as u64;
+    let max_carrier_count = count_max_rare_carriers(oracle);
     let rows =
         intervals.iter().flat_map(|interval| oracle.iter_rows(contig_index, interval.extend_left(2).extend_right(2)));
     let variants = rows

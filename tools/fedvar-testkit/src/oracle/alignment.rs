@@ -1,5 +1,8 @@
 //! The manual's relation of a variant to a composite, computed naively and without the service's code.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
+
 use fedvar_genome::variant::Variant;
 use itertools::Itertools;
 
@@ -96,7 +99,26 @@ fn compute_gap_cost(length: usize, [_, opening, extension, _]: [usize; 4]) -> us
     if length == 0 { 0 } else { opening + length * extension }
 }
 
-fn compute_distance(first: &[u8], second: &[u8], model @ [mismatch, opening, extension, _]: [usize; 4]) -> usize {
+/// Equal ends change no distance. Without them, the candidates of one composite share most of their tables.
+fn compute_distance(first: &[u8], second: &[u8], model: [usize; 4]) -> usize {
+    const MAX_CACHED_COUNT: usize = 100_000;
+    type DistanceKey = ([Vec<u8>; 2], [usize; 4]);
+    thread_local! {
+        static DISTANCES: RefCell<HashMap<DistanceKey, usize>> = RefCell::default();
+    }
+    let prefix_length = first.iter().zip(second).take_while(|(left, right)| left == right).count();
+    let [first, second] = [first, second].map(|bases| &bases[prefix_length..]);
+    let suffix_length = first.iter().rev().zip(second.iter().rev()).take_while(|(left, right)| left == right).count();
+    let [first, second] = [first, second].map(|bases| &bases[..bases.len() - suffix_length]);
+    DISTANCES.with_borrow_mut(|distances| {
+        if distances.len() == MAX_CACHED_COUNT {
+            distances.clear();
+        }
+        *distances.entry(([first, second].map(Vec::from), model)).or_insert_with(|| fill_table(first, second, model))
+    })
+}
+
+fn fill_table(first: &[u8], second: &[u8], model @ [mismatch, opening, extension, _]: [usize; 4]) -> usize {
     let get_gap_cost = |length| compute_gap_cost(length, model);
     let mut costs = (0..=second.len()).map(get_gap_cost).collect_vec();
     let mut deletion_costs = vec![usize::MAX / 2; costs.len()];

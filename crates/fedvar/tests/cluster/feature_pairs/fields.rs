@@ -40,8 +40,7 @@ impl Evidence {
 
     /// Adds the related variants of people without a status, who may be among the selected ones.
     pub fn add_undecided_related(&mut self, undecided: Self) {
-        self.has_related_variants |=
-            undecided.has_related_variants || undecided.has_uncounted_evidence && !self.has_hit;
+        self.has_related_variants |= undecided.has_related_variants || undecided.has_uncounted_evidence;
     }
 }
 

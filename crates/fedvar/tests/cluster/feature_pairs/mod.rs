@@ -30,7 +30,7 @@ use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
 /// They run by default too, and each has a rare case.
-const REGRESSION_SEEDS: [u64; 11] = [
+const REGRESSION_SEEDS: [u64; 13] = [
     211,   // A region's composite is in a run of over six variants.
     224,   // A dataset of only structural types has an uncalled segment over a called block.
     242,   // A partial `all` has an entry without a witness.
@@ -42,6 +42,8 @@ const REGRESSION_SEEDS: [u64; 11] = [
     21032, // With `all`, a dataset has an absent entry, and a hidden record of the other one.
     21062, // With `all`, every entry exists in a dataset with uncounted evidence, and a carrier may be hidden.
     23026, // The filter leaves out a symbolic allele that only a dataset without counts has.
+    30037, // With `all`, a person with an unknown value is on a line without GT of a present entry.
+    30073, // The filter leaves out several matches of a symbolic allele without an end.
 ];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 /// The five shapes of regions can have consequences, and their two counts `min_dosage`, with and without those.
@@ -198,6 +200,10 @@ async fn answers_equal_the_model() {
                 Err(error) => json!({"error": error.get_detail().unwrap_or_else(|| panic!("{error} for {request}"))}),
             };
             let failure = find_difference("document", &expected, &document);
+            // A run of one seed is for diagnosis.
+            if failure.is_some() && seeds.len() == 1 {
+                eprintln!("expected: {expected}\nactual: {document}");
+            }
             failures.extend(failure.map(|failure| format!("seed {seed}: {failure}\n  for {request}")));
             shapes.insert(question.list_shapes());
             for (first, has_first) in features.iter().copied().chain(question.list_shapes()) {

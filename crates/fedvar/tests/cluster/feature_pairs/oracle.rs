@@ -62,7 +62,31 @@ fn matches_query(query: &Variant, variant: &Variant) -> bool {
         && (variant.alternate == query.alternate || is_structural(query) && is_subtype)
 }
 
+/// Returns the highest dosage of up to `max_count` structural `calls` that are over 100 bases from each other.
+fn sum_distant_calls(calls: &[(Interval, i32)], max_count: i32) -> i32 {
+    let sum_from = |&(span, dosage): &(Interval, i32)| {
+        let later_calls = Vec::from_iter(calls.iter().copied().filter(|(other, _)| other.start > span.end + 100));
+        dosage + sum_distant_calls(&later_calls, max_count - 1)
+    };
+    calls.iter().take_while(|_| max_count > 0).map(sum_from).max().unwrap_or(0)
+}
+
 impl Cohort<'_> {
+    /// Returns the span of each structural record of `person`, with their copies of those of its ALTs that are in `variants`.
+    fn list_record_copies(&self, person: u32, variants: &[Variant]) -> Vec<(Interval, i32)> {
+        let (mut calls, is_kept) =
+            (Vec::new(), |variant: &Variant| is_structural(variant) && variants.contains(variant));
+        for (file, record) in self.dataset.model.list_lines(&is_kept).filter(|_| !self.dataset.is_lifted) {
+            for column in file.list_columns(person) {
+                let is_copy =
+                    |&&index: &&usize| record.variants.iter().any(|entry| entry.0 == index && is_kept(&entry.1));
+                calls.push((record.span, record.calls[column].alleles.iter().flatten().filter(is_copy).count() as i32));
+            }
+        }
+        calls.retain(|&(_, copy_count)| copy_count > 0);
+        calls
+    }
+
     fn map_variant(&self, variant: &Variant) -> Option<Variant> {
         let local = if self.dataset.is_lifted { lift_variant(variant)? } else { variant.clone() };
         Some(match self.lookup_people.as_ref().filter(|_| is_structural(variant)) {
@@ -153,8 +177,11 @@ impl<'a> Oracle<'a> {
         }));
         let is_complete = cohorts.len() == consulted_datasets.len();
         let person_count: usize = cohorts.iter().map(|cohort| cohort.people.len()).sum();
+        // One carrier never shows that a variant exceeds a positive limit.
+        let singleton_count = i32::from(question.max_carrier_frequency > Some(0.0));
+        let max_carrier_count = (question.max_carrier_frequency.unwrap_or(0.0) * person_count as f64) as usize;
         let mut oracle = Self {
-            max_rare_carrier_count: (question.max_carrier_frequency.unwrap_or(0.0) * person_count as f64) as usize,
+            max_rare_carrier_count: max_carrier_count.max(singleton_count as usize),
             question,
             cohorts,
             is_complete,
@@ -164,11 +191,11 @@ impl<'a> Oracle<'a> {
             compares_all_calls: true,
             common_flanks: Vec::new(),
         };
-        if let Some(max_frequency) = question.max_carrier_frequency.filter(|_| !is_lookup) {
+        if question.max_carrier_frequency.is_some() && !is_lookup {
             let variants = oracle.list_unlifted_variants();
             let flanks = variants.iter().filter_map(Flank::from_variant);
             oracle.common_flanks =
-                flanks.filter(|flank| oracle.compute_flank_frequency(flank) > max_frequency).collect();
+                flanks.filter(|flank| oracle.count_flank_carriers(flank) > oracle.max_rare_carrier_count).collect();
         }
         for (variant, locus) in question
             .max_carrier_frequency
@@ -184,6 +211,7 @@ impl<'a> Oracle<'a> {
                 if overlaps_any(regions, Interval::new(variant.position, variant.position)));
             if starts_in_region
                 && !counts.exists()
+                && hidden_count > singleton_count
                 && Some(f64::from(hidden_count) / person_count as f64) > question.max_carrier_frequency
             {
                 oracle.common_variants.insert(variant);
@@ -198,7 +226,9 @@ impl<'a> Oracle<'a> {
                             cohort.people.len() as i32 - own_counts.count_genotyped_people();
                     }
                 }
-                if compute_carrier_frequency(&counts) <= question.max_carrier_frequency {
+                let is_singleton =
+                    !is_lookup && counts.carrier_count - counts.off_target_carrier_count == singleton_count;
+                if is_singleton || compute_carrier_frequency(&counts) <= question.max_carrier_frequency {
                     oracle.possibly_rare_variants.insert(variant.clone());
                 }
                 oracle.common_variants.insert(variant);
@@ -343,10 +373,9 @@ impl<'a> Oracle<'a> {
         counts
     }
 
-    fn compute_flank_frequency(&self, flank: &Flank) -> f64 {
+    fn count_flank_carriers(&self, flank: &Flank) -> usize {
         let count_carriers = |cohort: &Cohort| flank.list_carriers(&cohort.dataset.model, &cohort.people).len();
-        let person_count: usize = self.cohorts.iter().map(|cohort| cohort.people.len()).sum();
-        self.cohorts.iter().map(count_carriers).sum::<usize>() as f64 / person_count as f64
+        self.cohorts.iter().map(count_carriers).sum()
     }
 
     /// Returns whether one of the people may carry a symbolic allele that passes the filter, and that is in `regions`
@@ -626,7 +655,7 @@ impl<'a> Oracle<'a> {
             regions.iter().flat_map(list_witnesses).any(|has_witness| has_witness)
         };
         let mut evidence = Evidence { lacks_genotypes: !self.cohorts.iter().any(has_genotypes), ..Evidence::default() };
-        let mut kept_lookups = Vec::new();
+        let (mut kept_variants, mut kept_lookups) = (Vec::new(), Vec::new());
         for variant in &self.list_unlifted_variants() {
             let filter = self.question.filter;
             let has_other_reading = filter.is_some_and(|filter| filter.keeps_other_reading(variant))
@@ -650,6 +679,7 @@ impl<'a> Oracle<'a> {
                 && (has_lookup(|lookup| lookup.is_listed) || self.cohorts.iter().any(is_uncalled_among_all))
                 && !has_lookup(|lookup| lookup.has_line_call);
             if !has_other_reading {
+                kept_variants.push(variant.clone());
                 kept_lookups.push(lookups);
             }
         }
@@ -670,12 +700,19 @@ impl<'a> Oracle<'a> {
         let min_dosage = self.question.min_dosage.unwrap_or(1) as i32;
         // The copies, the dosage, and the dosage with the missing alleles.
         let sum_dosages = |cohort_index: usize, person_index: usize| {
-            kept_lookups.iter().fold([0; 3], |[copy_count, dosage, max_dosage], lookups| {
+            let (cohort, [mut copy_count, mut dosage, mut max_dosage]) = (&self.cohorts[cohort_index], [0; 3]);
+            let mut calls = cohort.list_record_copies(cohort.people[person_index], &kept_variants);
+            for (variant, lookups) in kept_variants.iter().zip(&kept_lookups) {
                 let counts = lookups[cohort_index].person_counts[person_index];
                 let own_dosage = counts.allele_count + counts.hemizygous_count;
-                let own_max_dosage = own_dosage + counts.unknown_zygosity_carrier_count;
-                [copy_count + counts.allele_count, dosage + own_dosage, max_dosage + own_max_dosage]
-            })
+                match is_structural(variant) {
+                    true => calls.extend((own_dosage > 0).then_some((variant.span(), own_dosage))),
+                    false => dosage += own_dosage,
+                }
+                copy_count += counts.allele_count;
+                max_dosage += own_dosage + counts.unknown_zygosity_carrier_count;
+            }
+            [copy_count, dosage + sum_distant_calls(&calls, min_dosage), max_dosage]
         };
         let list_dosages = || {
             let cohorts = self.cohorts.iter().enumerate();
