@@ -17,6 +17,8 @@ use crate::{ListError, ListParser, ListText, TargetList};
 declare_patterns! {
     JOINED_CONTIG = ".chr[0-9xym]+$|[a-z+.-][0-9]{1,3}$";
     PREFIXED_CHROMOSOME = "^chr(?:[0-9]{1,2}|[xy]|mt?)$";
+    /// Those of GRanges, and of the region files of bcftools.
+    ONE_BASED_TITLES = "^[# ]*(?:seqnames start end|chrom (?:pos (?:pos_to|end)|beg end))(?: |$)";
     /// Such a name is an assembly, or one of a series of features.
     NUMBERED_NAME = "^(?:b|hs|mm)[0-9]+$";
 }
@@ -33,7 +35,7 @@ pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<Targ
         let mut cells = split_bed_fields(line).map(clean_cell);
         let Some((contig, positions)) = parse_bed_line(line).map_err(create_error)? else {
             let note = cells.join(" ");
-            if ONE_BASED.is_match(&note) && !ZERO_BASED.is_match(&note) {
+            if (ONE_BASED.is_match(&note) || ONE_BASED_TITLES.is_match(&note)) && !ZERO_BASED.is_match(&note) {
                 return Err(ListError::OneBased(line_number));
             }
             statements.notes.add_note(&note);

@@ -9,6 +9,7 @@ extern crate anstream;
 mod commands;
 mod config_file;
 #[cfg(test)]
+mod memory;
 mod option_reference;
 mod output;
 mod process;
