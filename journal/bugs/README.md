@@ -510,3 +510,4 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [watches-119-two-silent-misses](watches-119-two-silent-misses.md): A watch missed a withheld carrier, and one who replaced another after a removal
 - [watches-120-stale-part](watches-120-stale-part.md): watches-120: a waiting query kept stale data after its site was paused
 - [watches-121-unchecked-values](watches-121-unchecked-values.md): watches-121: a misspelled value gave no error if a site was down at the watch's creation
+- [watches-122-background-result-overwritten](watches-122-background-result-overwritten.md): watches-122: the result of a long query was overwritten, which lost a later event

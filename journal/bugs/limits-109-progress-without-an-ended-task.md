@@ -30,6 +30,7 @@ It now sends what the share carries in 1 s. Only the burst of 8 regions needs th
 | Variants at 4 times the link | 640 | 1,774 | 0 |
 | A full link and 20 large regions: shared; first-in, first-out | 87; 557 | 1,147; 687 | 0; 0 |
 | One user at 5 times the permits, and light users | 1,659; all 94 | 7,298; 0 | 0; 0 |
+| 100 regions of 18 MB on a link of 10 Mbit/s, at `843ab3d1` | 100 in 794 s | 0 | 0 |
 
 The burst on the shared link read three times its bytes, because reads without a head were hedged before any backlog was known.
 

@@ -42,5 +42,6 @@ An owner who is 5 s behind gets one record. A watch that an evaluation leaves un
 
 **Tests.** `tests/watches/test_delayed_events.py`. `test_watch_behind_the_long_evaluations_of_many_owners_has_an_error` needs 90 owners: with 70, ten evaluations stay free, which is why an earlier attempt showed the bug in only 1 of 6 runs.
 
-The test of one owner: Its first version failed 1 of 10 runs on a starved machine. The cause was not traced. It took any read of the slow site for the start of the evaluation, so both sites can have been in one query.
-It now waits for a later watch of the owner.
+The test of one owner: Its first version failed 1 of 10 runs on a starved machine. It took any read of the slow site for the start of the evaluation.
+That site gets reads without one: 3 in 5 s while the owner had no token. With site a's registration forced before the evaluation, both sites were in one query, and 6 of 6 runs had one of the four events after 30 s.
+It now waits for a later watch of the owner, which only an evaluation can activate.

@@ -3,7 +3,7 @@
 import urllib3
 from support.federation import format_snv
 from support.polling import poll_condition, wait_until
-from support.watches import FIRST
+from support.watches import FIRST, SECOND
 
 
 def register_slow_files(members, latency_s):
@@ -88,3 +88,19 @@ def test_registration_waits_for_a_watch_whose_evaluation_has_failed(members):
     assert not poll_condition(lambda: service.administer("GET", "/v1/datasets/lab", None)["state"] == "active", 15)
     federation.clear_fault()
     assert members.wait_for_events(1) == [("a", None, 0, 1)]
+
+
+def test_result_of_a_long_evaluation_outlasts_a_change_of_another_dataset(members):
+    """One evaluation records both the new counts, which took over 3 s, and the removal."""
+    members.register_carriers(2)
+    members.register_carriers(1, dataset="other")
+    members.create_watch([FIRST, SECOND], sites=["a"])
+    members.federation.set_latency(5)
+    members.register_carriers(1, 1)
+    # It starts once the older watch's query has moved to the background.
+    members.create_watch("chr1:1-10", sites=["b"])
+    members.delete_resource("datasets/other")
+    members.federation.set_latency(0)
+    members.wait_for_events(1)
+    members.register_carriers(2, 1)
+    assert members.wait_for_events(2) == [("a", SECOND, 0, 1), ("a", FIRST, 1, 2)]

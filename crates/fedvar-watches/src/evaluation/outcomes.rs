@@ -55,6 +55,10 @@ impl Evaluation<'_> {
     /// Stores the counts of the sites that have answered. An error is that of the ledger.
     pub(super) async fn record_result(&mut self, batch: &Batch, result: BatchResult) -> Result<(), QueryError> {
         let (request, members) = (batch.0[0].build_request(), self.list_members(batch));
+        // The comparison reads the committed counts, and a background read can have given later ones just before.
+        if members.iter().any(|member| self.watches[member.watch_index].is_changed) {
+            self.commit_changes().await?;
+        }
         let is_void = depends_on_all_sites(&request) && !result.unanswered_sites.is_empty();
         let mut new_inputs = BTreeMap::new();
         for site in result.iter_answering_sites().filter(|_| !is_void) {
