@@ -8,8 +8,8 @@ extern crate anstream;
 
 mod commands;
 mod config_file;
-#[cfg(test)]
 mod memory;
+#[cfg(test)]
 mod option_reference;
 mod output;
 mod process;
