@@ -3,6 +3,8 @@
 import re
 import time
 from contextlib import ExitStack
+from datetime import datetime, timedelta
+from urllib.parse import urlencode
 
 import pytest
 from playwright.sync_api import expect
@@ -206,3 +208,21 @@ def test_command_line_and_page_offer_to_wait(network, browser):
         network.keep_up("a", "b")
         assert network.service.run_command("count", VARIANT, "--wait-for-sites").returncode == 0
         expect(verdict.locator(".finding")).to_contain_text("3 carriers", timeout=120_000)
+
+
+def test_site_that_a_query_gains_has_it_in_the_audit_period_of_the_read(network):
+    def list_entries(site, **parameters):
+        return network.service.administer("GET", f"/v1/sites/{site}/audit?{urlencode(parameters)}", None)["entries"]
+
+    network.federation.run_command("dataset", "remove", "a")
+    network.keep_up("a")
+    query_id = network.submit_query()
+    [entry] = list_entries("b")
+    assert (entry["query_id"], list_entries("a")) == (query_id, [])
+    network.register_dataset("a", "a1 case no", "a2 control no", "a3 case no")
+    network.wait_for_part(query_id, "a")
+    network.keep_up("a", "b")
+    assert network.wait_for_end(query_id)["result"]["carrier_count"] == 3
+    next_time = (datetime.fromisoformat(entry["submitted_at"]) + timedelta(milliseconds=1)).isoformat()
+    assert (list_entries("a", since=next_time), list_entries("b", since=next_time)) == ([entry], [])
+    assert list_entries("a") == list_entries("a", since=entry["submitted_at"]) == [entry]

@@ -35,8 +35,8 @@ mod site_error;
 pub use budget::Reservation;
 pub use config::QueryConfig;
 pub use engine::{
-    CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, QueryEngine, QuerySubmission,
-    ResolvedRequest, Subquery, TOO_MANY_ATTEMPTS_CODE,
+    CRASH_BACKOFF, LaterPlanRecord, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, QueryEngine,
+    QuerySubmission, ResolvedRequest, Subquery, TOO_MANY_ATTEMPTS_CODE, split_later_plan_record,
 };
 pub use error::{ErrorKind, QueryError};
 pub use findings::{Finding, Findings};

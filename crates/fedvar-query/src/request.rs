@@ -32,6 +32,8 @@ const DEFAULT_WAITING_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub(crate) const FORMAT_VERSION: u8 = 2;
 /// The first byte of an annotation's audit record: a request without `variants`, and then an [`AnnotationRecord`].
 const ANNOTATION_FORMAT: u8 = 0x82;
+/// The first byte of a later plan's audit record: a [`crate::LaterPlanRecord`], and then a stored request.
+pub(crate) const LATER_PLAN_FORMAT: u8 = 0x83;
 
 /// Checks everything that does not depend on the catalog.
 pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError> {

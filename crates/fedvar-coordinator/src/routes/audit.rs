@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use fedvar_api::admin::{AuditEntry, AuditGap, AuditPage};
 use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::Name;
-use fedvar_query::{decode_annotation_record, decode_request};
+use fedvar_query::{decode_annotation_record, decode_request, split_later_plan_record};
 use fedvar_results::{AuditFilter, AuditPosition, AuditRecord, AuditSubject};
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
@@ -113,12 +113,19 @@ impl AuditReader {
         Self::new(state, caller, Some(sites.ok_or_else(|| ApiError::not_found("site", id))?), parameters)
     }
 
+    /// Returns `None` for a later plan of a query whose own record is in the selected period.
     fn describe_query(
         &self,
         record: &AuditRecord,
         request: &[u8],
         site_ids: &BTreeMap<u32, Name>,
-    ) -> ApiResult<AuditEntry> {
+    ) -> ApiResult<Option<AuditEntry>> {
+        let (later_plan, request) = split_later_plan_record(request)?;
+        if later_plan.is_some_and(|plan| self.filter.since_unix_ms <= Some(plan.submitted_at_unix_ms)) {
+            return Ok(None);
+        }
+        let (query_id, time_unix_ms) =
+            later_plan.map_or((record.id, record.time_unix_ms), |plan| (plan.query_id, plan.submitted_at_unix_ms));
         let mut query = decode_request(request)?;
         let [variant_count, region_count] = [&query.variants, &query.regions].map(|list| list.as_ref().map(Vec::len));
         let annotation = decode_annotation_record(request)?;
@@ -127,16 +134,16 @@ impl AuditReader {
         }
         let list_sites =
             || record.sites.iter().filter_map(|number| site_ids.get(&number)).map(Name::to_string).collect();
-        Ok(AuditEntry {
-            query_id: record.id.to_string(),
+        Ok(Some(AuditEntry {
+            query_id: query_id.to_string(),
             user: record.owner.to_string(),
-            submitted_at: format_time(record.time_unix_ms),
+            submitted_at: format_time(time_unix_ms),
             query,
             variant_count: variant_count.or(annotation.map(|record| record.variant_count)),
             variant_digest: annotation.filter(|_| self.shows_lists).map(|record| hex::encode(record.digest)),
             region_count,
             sites: self.filter.sites.is_none().then(list_sites),
-        })
+        }))
     }
 
     fn describe_page(&self, stored: fedvar_results::AuditPage) -> ApiResult<AuditPage> {
@@ -153,7 +160,7 @@ impl AuditReader {
         };
         for record in &stored.records {
             match &record.subject {
-                AuditSubject::Query(request) => page.entries.push(self.describe_query(record, request, &site_ids)?),
+                AuditSubject::Query(request) => page.entries.extend(self.describe_query(record, request, &site_ids)?),
                 AuditSubject::Event(event) => {
                     page.events.push(serde_json::from_slice(event).map_err(ApiError::internal)?)
                 }

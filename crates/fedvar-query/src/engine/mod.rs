@@ -6,6 +6,7 @@ mod documents;
 mod failure;
 mod hot_blocks;
 mod isolation;
+mod later_sites;
 mod redaction;
 mod references;
 mod retained;
@@ -41,6 +42,7 @@ pub use self::attempts::{
 use self::documents::GetProgress;
 use self::hot_blocks::PurgeHotBlocks;
 use self::isolation::CountUnreachableSites;
+pub use self::later_sites::{LaterPlanRecord, split_later_plan_record};
 use self::redaction::redact_reasons;
 use self::running::RunningQuery;
 use self::takeover::AdoptQueries;

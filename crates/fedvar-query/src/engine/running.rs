@@ -179,7 +179,7 @@ impl QueryEngine {
         while self.0.results.find_running_query(query.id).is_none() {
             sleep(RETRY_DELAY).await;
         }
-        Ok(self.0.results.add_query_sites(query.id, query.get_sites(), plan.catalog_version).await?)
+        self.add_query_sites(query.id, query.get_sites(), plan.catalog_version).await
     }
 
     /// The caller keeps its permit until the plan is admitted or dropped.

@@ -209,7 +209,7 @@ impl QueryEngine {
         let query = query.inspect_err(|_| history.refusal_count += 1)?;
         let Some(registration) = self.register_query(&query) else { return Ok(()) };
         results.set_attempt(id, true).await?;
-        results.add_query_sites(id, query.get_sites(), catalog.version).await?;
+        self.add_query_sites(id, query.get_sites(), catalog.version).await?;
         if results.claim_query(id, executor).await? {
             tracing::info!(query_id = %id, "took over a query");
             self.0.metrics.takeovers.inc();

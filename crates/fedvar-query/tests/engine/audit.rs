@@ -5,8 +5,8 @@ use std::time::Duration;
 use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::catalog::CatalogChange;
 use fedvar_protocol::task::TaskError;
-use fedvar_query::QueryError;
-use fedvar_results::AuditRecord;
+use fedvar_query::{QueryError, split_later_plan_record};
+use fedvar_results::{AuditRecord, AuditSubject};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -27,8 +27,16 @@ fn number_site(cluster: &Cluster, id: &str) -> BitSet {
     cluster.ledger.number_sites([&*cluster.ledger.get_local_catalog().sites[id]])
 }
 
+/// Returns the newest records of queries, and those of later plans.
+async fn read_audit_records(cluster: &Cluster) -> (Vec<AuditRecord>, Vec<AuditRecord>) {
+    let records = cluster.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
+    records.into_iter().partition(|record| {
+        matches!(&record.subject, AuditSubject::Query(request) if split_later_plan_record(request).unwrap().0.is_none())
+    })
+}
+
 async fn read_audit_record(cluster: &Cluster) -> AuditRecord {
-    cluster.results.read_audit_page(&Default::default(), None, 1).await.unwrap().records.remove(0)
+    read_audit_records(cluster).await.0.remove(0)
 }
 
 #[tokio::test(start_paused = true)]
@@ -72,6 +80,8 @@ async fn cancelled_query_has_the_sites_of_its_later_plan() {
         sleep(Duration::from_secs(10)).await;
         cluster.engine.cancel_query(&id, &create_user("alice")).await.unwrap();
         assert!(read_audit_record(&cluster).await.sites.intersects(&number_site(&cluster, "s2")), "{is_takeover}");
+        let later_sites = Vec::from_iter(read_audit_records(&cluster).await.1.into_iter().map(|record| record.sites));
+        assert_eq!(later_sites, [number_site(&cluster, "s2")], "{is_takeover}");
     }
 }
 

@@ -251,7 +251,7 @@ impl QueryEngine {
         let round = query.round.get_or_init(|| round);
         let Some(registration) = self.register_query(&query) else { return Ok(RoundEnd::default()) };
         if query.get_sites().iter().any(|number| !record.sites.contains(number)) {
-            results.add_query_sites(record.id, query.get_sites(), catalog.version).await?;
+            self.add_query_sites(record.id, query.get_sites(), catalog.version).await?;
         }
         let (end, mut storage_error) = (CancellationToken::new(), None);
         let run_query = async {
