@@ -1,7 +1,7 @@
 //! The related composites of some people of a dataset, by docs/reference/verdicts.md.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{LazyLock, Mutex};
+use std::sync::LazyLock;
 
 use fedvar_genome::ambiguity::compute_certain_interval;
 use fedvar_genome::haplotype::{Allele, CarriedAllele, CompositeSearch, Owner, Target, list_short_changes};
@@ -14,6 +14,7 @@ use fedvar_testkit::oracle::composites::{
 };
 use itertools::Itertools;
 
+use super::memo::Memo;
 use super::people_model::{Model, Predicate, is_structural};
 
 /// No composite here changes a base that is further from its variants.
@@ -34,7 +35,6 @@ impl Reference for RepeatReference {
 pub static SEQUENCE: LazyLock<Vec<u8>> = LazyLock::new(|| b"ATTT".repeat(250));
 
 /// Indexes into some nearby variants.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Cluster {
     indexes: Vec<usize>,
     /// `None` if it can have variants without genotypes.
@@ -126,23 +126,13 @@ pub fn exhausts_search(model: &Model, people: &[u32], query: &Variant) -> bool {
     let (variants, clusters) =
         list_clusters((model, &Carriers::new(model)), people, Interval::WHOLE_CONTIG, Some(query));
     let variants = variants.into_iter().map(|nearby| nearby.variant).collect_vec();
-    let run_search = || {
-        let alleles = variants.iter().map(|variant| create_allele(variant).unwrap()).collect_vec();
-        let mut search = CompositeSearch::new(Target::Variant(&query_allele), &alleles, Some(&*SEQUENCE));
-        clusters.iter().any(|Cluster { indexes, person }| {
-            let members = indexes.iter().map(|&allele_index| CarriedAllele { allele_index, phase: None });
-            search.find_related_alleles(members.collect(), person.map_or(Owner::Unknown, |_| Owner::Person));
-            search.is_exhausted()
-        })
-    };
-    // A document needs the same search for its result, its site and its dataset.
-    type SearchKey = (Variant, Vec<Variant>, Vec<Cluster>);
-    static RESULTS: Mutex<BTreeMap<SearchKey, bool>> = Mutex::new(BTreeMap::new());
-    let key = (query.clone(), variants.clone(), clusters.clone());
-    let known_result = RESULTS.lock().unwrap().get(&key).copied();
-    let is_exhausted = known_result.unwrap_or_else(run_search);
-    RESULTS.lock().unwrap().insert(key, is_exhausted);
-    is_exhausted
+    let alleles = variants.iter().map(|variant| create_allele(variant).unwrap()).collect_vec();
+    let mut search = CompositeSearch::new(Target::Variant(&query_allele), &alleles, Some(&*SEQUENCE));
+    clusters.iter().any(|Cluster { indexes, person }| {
+        let members = indexes.iter().map(|&allele_index| CarriedAllele { allele_index, phase: None });
+        search.find_related_alleles(members.collect(), person.map_or(Owner::Unknown, |_| Owner::Person));
+        search.is_exhausted()
+    })
 }
 
 pub fn has_variant_composite(model: &Model, people: &[u32], query: &Variant) -> bool {
@@ -204,8 +194,7 @@ pub struct RegionConditions<'a> {
 /// The whole contig is one repeat, so a composite anywhere can have an indel that is in the regions. `all_people` are
 /// those of the dataset.
 pub fn has_region_composite(model: &Model, [people, all_people]: [&[u32]; 2], conditions: &RegionConditions) -> bool {
-    type PartsByEdits = BTreeMap<Vec<Edit>, Vec<(Variant, Interval)>>;
-    static PARTS_BY_EDITS: Mutex<PartsByEdits> = Mutex::new(BTreeMap::new());
+    static PARTS_BY_EDITS: Memo<Vec<Edit>, Vec<(Variant, Interval)>> = Memo::new();
     let &RegionConditions { regions, may_keep, may_have_consequence, is_common, max_rare_carrier_count } = conditions;
     let carriers = &Carriers::new(model);
     let (variants, clusters) = list_clusters((model, carriers), people, Interval::WHOLE_CONTIG, None);
@@ -237,10 +226,7 @@ pub fn has_region_composite(model: &Model, [people, all_people]: [&[u32]; 2], co
             let is_adjacent = edits.iter().tuple_windows().all(|(left, right)| right.position <= left.get_end() + 1);
             return is_adjacent && is_whole_kept() && is_rare(subset);
         }
-        let key = Vec::from_iter(edits.iter().copied().cloned());
-        let known_parts = PARTS_BY_EDITS.lock().unwrap().get(&key).cloned();
-        let mut parts = known_parts.unwrap_or_else(|| list_parts(edits));
-        PARTS_BY_EDITS.lock().unwrap().entry(key).or_insert_with(|| parts.clone());
+        let mut parts = PARTS_BY_EDITS.get_or_compute(edits.iter().copied().cloned().collect(), || list_parts(edits));
         parts.retain(|(variant, interval)| overlaps_any(regions, *interval) && !is_common(variant));
         parts.iter().any(|(variant, _)| may_keep(variant)) || !parts.is_empty() && is_whole_kept()
     };

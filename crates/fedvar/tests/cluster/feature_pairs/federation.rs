@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::sync::Arc;
 
 use fedvar_genome::coverage::FileContent;
 use fedvar_genome::interval::Interval;
@@ -14,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::filter::ANNOTATION;
+use super::oracle::ModelCache;
 use super::people_model::{BASE_COUNT, File, Model};
 use crate::harness::{EXECUTABLE, TestCluster, TestSite, run_script};
 
@@ -65,6 +67,7 @@ pub struct Dataset {
     pub people: Vec<u32>,
     /// Set if `model` hides calls: the dataset with all of them.
     pub unfiltered: Option<Box<Self>>,
+    pub cache: Arc<ModelCache>,
     /// The manifest's files, with those that a withdrawal leaves out of `model`.
     entries: Vec<ManifestEntry>,
 }
@@ -143,14 +146,27 @@ impl Dataset {
             _ => AnswerDetail::Records,
         };
         let model = Model { gaps: Vec::new(), withdrawn_people, pass_only: false, ..model };
-        Self { id, site_index, is_lifted, form, max_detail, model, people, unfiltered: None, entries }
+        Self {
+            id,
+            site_index,
+            is_lifted,
+            form,
+            max_detail,
+            model,
+            people,
+            unfiltered: None,
+            cache: Arc::default(),
+            entries,
+        }
     }
 
     /// Returns the dataset as a query with `pass_only` and `calls` sees it.
     pub fn hide_calls(&self, pass_only: bool, is_high_quality: bool) -> Self {
         let mut model = Model { pass_only, ..self.model.clone() };
         model.files.iter_mut().filter(|_| is_high_quality).for_each(File::hide_low_quality_calls);
-        Self { model, unfiltered: (pass_only || is_high_quality).then(|| self.clone().into()), ..self.clone() }
+        let unfiltered = (pass_only || is_high_quality).then(|| self.clone().into());
+        let cache = if unfiltered.is_some() { Arc::default() } else { self.cache.clone() };
+        Self { model, unfiltered, cache, ..self.clone() }
     }
 
     fn write_files(&self, site: &TestSite) {

@@ -7,6 +7,7 @@ mod federation;
 mod fields;
 mod filter;
 mod flanks;
+mod memo;
 mod oracle;
 #[path = "../../../../fedvar-formats/tests/formats/people_model/mod.rs"]
 #[allow(dead_code, reason = "shared with the evaluator's tests")]

@@ -1,6 +1,7 @@
 //! The expected result of a question by docs/reference/counts.md, docs/reference/verdicts.md and docs/reference/filters.md, person by person.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use fedvar_api::query::Combine;
 use fedvar_consequence::Match;
@@ -15,6 +16,7 @@ use super::federation::{Dataset, PAUSED_SITE_INDEX, get_status, lift_variant};
 use super::fields::{Evidence, build_count_fields, build_verdict_fields, compute_carrier_frequency, merge_fields};
 use super::filter::has_same_type;
 use super::flanks::Flank;
+use super::memo::Memo;
 use super::people_model::{Model, Predicate, is_structural};
 use super::question::{Question, Target};
 
@@ -32,7 +34,7 @@ pub struct Cohort<'a> {
 }
 
 /// What one cohort shows about one variant.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Lookup {
     counts: VariantCounts,
     /// In the order of the cohort's people.
@@ -43,6 +45,17 @@ struct Lookup {
     has_line_call: bool,
     has_withdrawn_evidence: bool,
     has_witness: bool,
+}
+
+/// What the model of one dataset has given. Each key starts with the people, and has the dataset's coordinates.
+#[derive(Default)]
+pub struct ModelCache {
+    variants: OnceLock<BTreeSet<Variant>>,
+    extended_queries: Memo<(Vec<u32>, Variant), Variant>,
+    /// The key ends with the variants that match.
+    lookups: Memo<(Vec<u32>, Variant, Vec<Variant>), Lookup>,
+    composites: Memo<(Vec<u32>, Variant), bool>,
+    region_witnesses: Memo<(Vec<u32>, Interval, bool), bool>,
 }
 
 impl Lookup {
@@ -90,9 +103,15 @@ impl Cohort<'_> {
     fn map_variant(&self, variant: &Variant) -> Option<Variant> {
         let local = if self.dataset.is_lifted { lift_variant(variant)? } else { variant.clone() };
         Some(match self.lookup_people.as_ref().filter(|_| is_structural(variant)) {
-            Some(people) => self.dataset.model.extend_query(people, &local, &|other| matches_query(&local, other)),
+            Some(people) => self.dataset.cache.extended_queries.get_or_compute((people.clone(), local.clone()), || {
+                self.dataset.model.extend_query(people, &local, &|other| matches_query(&local, other))
+            }),
             None => local,
         })
+    }
+
+    fn get_variants(&self) -> &BTreeSet<Variant> {
+        self.dataset.cache.variants.get_or_init(|| self.dataset.model.list_variants())
     }
 
     fn is_covered(&self, interval: Interval, types: &[bool]) -> bool {
@@ -102,24 +121,32 @@ impl Cohort<'_> {
 
     /// `variant` and `is_match` are in the query's assembly.
     fn look_up_variant(&self, variant: &Variant, is_match: Predicate) -> Lookup {
-        let (model, is_lifted) = (&self.dataset.model, self.dataset.is_lifted);
+        let is_lifted = self.dataset.is_lifted;
         let Some(local) = self.map_variant(variant) else {
             return Lookup { person_counts: vec![VariantCounts::default(); self.people.len()], ..Lookup::default() };
         };
         let is_match =
             &|other: &Variant| if is_lifted { *other == local && is_match(variant) } else { is_match(other) };
-        let types = [is_structural(&local)];
+        let matches = self.get_variants().iter().filter(|other| is_match(other)).cloned().collect();
+        let key = (self.people.clone(), local.clone(), matches);
+        self.dataset.cache.lookups.get_or_compute(key, || self.compute_lookup(&local, is_match))
+    }
+
+    /// `local` and `is_match` are in the dataset's assembly.
+    fn compute_lookup(&self, local: &Variant, is_match: Predicate) -> Lookup {
+        let model = &self.dataset.model;
+        let types = [is_structural(local)];
         let mut lookup = Lookup {
-            counts: model.count_people(&[], &local, is_match),
+            counts: model.count_people(&[], local, is_match),
             has_sites_only_file: model.list_covering_files(local.span(), &types).any(|file| file.people.is_empty()),
             is_listed: model.is_listed(&self.people, is_match),
             has_line_call: model.has_line_call(&self.people, is_match),
             has_withdrawn_evidence: model.has_withdrawn_evidence(&self.people, is_match),
-            has_witness: model.has_witness(&self.people, &local, is_match),
+            has_witness: model.has_witness(&self.people, local, is_match),
             ..Lookup::default()
         };
         for &person in &self.people {
-            let (counts, is_covered) = model.count_person(person, &local, is_match);
+            let (counts, is_covered) = model.count_person(person, local, is_match);
             lookup.counts += counts;
             lookup.person_counts.push(counts);
             lookup.covered_count += usize::from(is_covered);
@@ -395,7 +422,7 @@ impl<'a> Oracle<'a> {
 
     fn list_unlifted_variants(&self) -> BTreeSet<Variant> {
         let cohorts = self.cohorts.iter().filter(|cohort| !cohort.dataset.is_lifted);
-        cohorts.flat_map(|cohort| cohort.dataset.model.list_variants()).collect()
+        cohorts.flat_map(|cohort| cohort.get_variants()).cloned().collect()
     }
 
     /// Returns the kept variants of `target`, each with the variant whose span decides who is covered.
@@ -512,7 +539,9 @@ impl<'a> Oracle<'a> {
         let has_composite = self.cohorts.iter().any(|cohort| {
             let (model, people) = (&cohort.dataset.model, &cohort.people);
             cohort.map_variant(query).is_some_and(|query| {
-                has_variant_composite(model, people, &query) || exhausts_search(model, people, &query)
+                cohort.dataset.cache.composites.get_or_compute((people.clone(), query.clone()), || {
+                    has_variant_composite(model, people, &query) || exhausts_search(model, people, &query)
+                })
             })
         });
         let mut evidence = Evidence {
@@ -651,8 +680,12 @@ impl<'a> Oracle<'a> {
     fn evaluate_regions(&self, regions: &[Interval]) -> (Evidence, Value) {
         let (kind, types) = (self.question.kind, self.list_types());
         let has_genotypes = |Cohort { dataset, people, .. }: &Cohort| {
-            let list_witnesses = |&region| dataset.model.list_base_witnesses(people, region, !types.contains(&false));
-            regions.iter().flat_map(list_witnesses).any(|has_witness| has_witness)
+            let is_structural = !types.contains(&false);
+            regions.iter().any(|&region| {
+                dataset.cache.region_witnesses.get_or_compute((people.clone(), region, is_structural), || {
+                    dataset.model.list_base_witnesses(people, region, is_structural).any(|has_witness| has_witness)
+                })
+            })
         };
         let mut evidence = Evidence { lacks_genotypes: !self.cohorts.iter().any(has_genotypes), ..Evidence::default() };
         let (mut kept_variants, mut kept_lookups) = (Vec::new(), Vec::new());
