@@ -193,6 +193,9 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [files-123-aggregate-with-genotypes](files-123-aggregate-with-genotypes.md): A cohort with the `person` `aggregate` counted as one person
 - [files-124-carriers-and-denied-files](files-124-carriers-and-denied-files.md): `fedvar carriers` took an accession of GRCh37 for GRCh38, and a 403 named no file
 - [files-125-rounded-shard-shrank-a-gap](files-125-rounded-shard-shrank-a-gap.md): A gap began up to 512 bases too late beside a short shard
+- [files-126-copy-numbers-without-a-genotype](files-126-copy-numbers-without-a-genotype.md): Copy numbers that do not decide a genotype were read as one
+- [files-127-files-that-were-not-finished](files-127-files-that-were-not-finished.md): A combined gVCF and a forced merge were accepted
+- [files-128-upgrade-missed-a-caller](files-128-upgrade-missed-a-caller.md): The upgrade missed PLINK and Strelka under another name, and an update missed the repeat rows
 - [files-130-unknown-allele-shows-every-class](files-130-unknown-allele-shows-every-class.md): files-130: one `<LOH>` record made a read-depth caller cover every structural variant
 - [files-131-mobile-element-caller](files-131-mobile-element-caller.md): files-131: a caller of mobile elements was a witness for inversions, breakends and lost transcripts
 - [files-132-stray-records](files-132-stray-records.md): files-132: three stray records covered a chromosome whose file was missing

@@ -178,3 +178,27 @@ def test_dry_run_counts_a_small_summarized_file_without_reading_it(federation):
     body = {"site": "a", "assembly": "GRCh38", "files": [{"path": name, "summary_path": f"{name}.fvs"}]}
     assert federation.service.administer("POST", "/v1/datasets/lab/estimate", body)["byte_count"] == size
     assert federation.get_counters()["byte_count"] - earlier_count < size / 2
+
+
+def test_combined_gvcf_without_any_call_is_refused(federation):
+    def write_gvcf(last_call):
+        records = ["chr1 1 . A <NON_REF> . . END=99 GT:DP ./.:30 ./.:30"]
+        records.append(f"chr1 100 . A G,<NON_REF> . . . GT:AD ./.:15,15,0 {last_call}:30,0,0")
+        return federation.write_vcf("combined", "A B", records)
+
+    manifest = federation.write_table("files.tsv", write_gvcf("./.")).name
+    for arguments in (["summarize", "--output=summary"], ["dataset", "add", "lab", "--site=a"]):
+        assert "genotype it first" in federation.run_command(*arguments, "--manifest", manifest, check=False).stderr
+    federation.add_dataset(write_gvcf("0/0"))
+
+
+def test_second_column_of_a_forced_merge_is_refused_unless_its_name_is_generic(federation):
+    def write_merge(name):
+        return federation.write_vcf(
+            "merged", f"{name} LAB-2002 2:{name} 2:LAB-2003", [format_snv(100, "0/1 " * 3 + "0/0")]
+        )
+
+    manifest = federation.write_table("files.tsv", write_merge("LAB-2001")).name
+    for arguments in (["summarize", "--output=summary"], ["dataset", "add", "lab", "--site=a", "--whole-genome"]):
+        assert "sample 3 is another" in federation.run_command(*arguments, "--manifest", manifest, check=False).stderr
+    federation.add_dataset(write_merge("SAMPLE"))

@@ -1,5 +1,6 @@
 """`min_dosage` together with `people` and with half calls."""
 
+import pytest
 from support.simple_gene import HEADER_LINES, create_snv, format_record, get_verdict, list_people, register_gene
 from support.sources import write_sources
 
@@ -56,6 +57,39 @@ def test_haploid_call_with_a_copy_number_is_diploid_on_an_autosome(federation):
         rows = federation.get_result(kind="records", region=f"{contig}:6000-7000")["records"]
         assert [[row[name] for name in names] for row in rows] == expected
     assert federation.get_result(region="chr1:6000-7000", min_dosage=2)["carrier_count"] == 1
+
+
+@pytest.mark.parametrize("has_summary", [False, True])
+def test_copy_number_call_that_leaves_the_dosage_open_is_inconclusive(federation, has_summary):
+    """A case has the contig, the first person's GT:CN, `min_dosage`, and the verdicts for the loss and the gain."""
+    cases = [
+        ("chr1", "1:.", 1, "present absent"),
+        ("chr1", "1:.", 2, "inconclusive absent"),
+        ("chr1", "2:.", 2, "absent inconclusive"),
+        ("chr1", "./.:3", 2, "absent absent"),
+        ("chr1", "./.:4", 2, "absent inconclusive"),
+        ("chrX", "1:.", 2, "present absent"),
+        ("chrX", "./.:1", 1, "inconclusive absent"),
+        ("chrY", "./.:1", 1, "absent absent"),
+    ]
+    positions = range(5_000_000, 6_000_000, 100_000)
+    records = [
+        format_record(
+            (start, "N", "<DEL>,<DUP>"), f"{call} 0/0:2", keys="GT:CN", info=f"END={start + 4000}", contig=contig
+        )
+        for (contig, call, *_), start in zip(cases, positions, strict=False)
+    ]
+    arguments = [federation.write_vcf("segments", list_people(2), records, HEADER_LINES)]
+    if has_summary:
+        manifest = federation.write_table("segments.tsv", *arguments).name
+        federation.run_command("summarize", "--manifest", manifest, "--output", "segments-summary")
+        arguments = ["--summary", "segments-summary"]
+    federation.add_dataset(*arguments)
+    for (contig, call, min_dosage, expected), start in zip(cases, positions, strict=False):
+        request = {"region": f"{contig}:{start + 1000}-{start + 2000}"} | ({"min_dosage": 2} if min_dosage > 1 else {})
+        filters = [{"variant_types": [name], "min_length": 3000} for name in ("DEL", "DUP")]
+        verdicts = [federation.get_result(**request, filter=conditions)["verdict"] for conditions in filters]
+        assert verdicts == expected.split(), (contig, call, min_dosage)
 
 
 def test_copy_number_gives_the_ploidy_of_a_haploid_call_on_x(federation):

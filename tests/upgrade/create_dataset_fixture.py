@@ -75,9 +75,9 @@ def write_table(path, *lines):
     path.write_text("".join(line.replace(" ", "\t") + "\n" for line in lines))
 
 
-def write_vcf(path, samples, records):
+def write_vcf(path, samples, records, header_lines=()):
     columns = " ".join(["#CHROM POS ID REF ALT QUAL FILTER INFO", *(["FORMAT", *samples] if samples else [])])
-    write_table(path, "##fileformat=VCFv4.2", columns, *records)
+    write_table(path, "##fileformat=VCFv4.2", *header_lines, columns, *records)
     subprocess.run(["sh", "-ec", 'bgzip "$0"; tabix "$0.gz"', path], check=True)
 
 

@@ -45,6 +45,16 @@ def write_site(site):
         identifiers = [random.Random(index).randbytes(100).hex() for index in range(900)]
         records = [f"chr1 {10 * index + 10} {text} A G . PASS . GT 0/1" for index, text in enumerate(identifiers)]
         write_vcf(site / f"{name}.vcf", [name], [*records, deletion])
+    for name in ("array", "array-summary"):
+        records = [f"chr1 {position} . A G . PASS . GT 0/1 0/0" for position in (100, 9000)]
+        write_vcf(
+            site / f"{name}.vcf", [f"{name}1", f"{name}2"], records, ["##source=PLINKv2.00", "##source=Annotator"]
+        )
+    records = ["chr1 100 . A G . PASS . GT 0/1", "chr1 5000 . A . . . END=6000 GT:GQX:MIN_DP 0/0:0:14"]
+    header_lines = ["##source=strelka", "##source=Annotator", "##FORMAT=<ID=GQX,Number=1,Type=Integer>"]
+    write_vcf(site / "strelka-summary.vcf", ["strelka"], records, header_lines)
+    write_table(site / "reference.fa", ">chr1", "A" * 200)
+    write_table(site / "reference.fa.fai", "chr1 200 6 200 201")
     write_table(site / "exome.bed", "chr1 0 10000")
     (site / "mistargeted.bed").write_text("track db=hg19\nchr1\t0\t10000\n")
     # An ETag has the time, of which the archive keeps whole seconds.
@@ -61,12 +71,13 @@ def register_datasets(deployment):
     def add_dataset(name, *arguments, site="s1"):
         deployment.run_command("dataset", "add", name, "--site", site, "--whole-genome", *arguments)
 
-    for name in ("joint", "filtered", "mosaic", "rejected"):
+    for name in ("joint", "filtered", "mosaic", "rejected", "array"):
         add_dataset(name, f"{name}.vcf.gz")
-    for name in ("joint-summary", "filtered-summary", "mosaic-summary", "genome"):
+    for name in ("joint-summary", "filtered-summary", "mosaic-summary", "genome", "array-summary", "strelka-summary"):
         write_table(deployment.directory / "site" / f"{name}.tsv", f"{name}.vcf.gz")
         deployment.run_command("summarize", "--manifest", f"{name}.tsv", "--output", name)
         add_dataset(name, "--summary", name)
+    deployment.run_command("summarize", "--manifest=genome.tsv", "--output=normalized", "--reference=reference.fa")
     for name in ("exome", "mistargeted"):
         add_dataset(name, f"{name}.vcf.gz", "--targets", f"{name}.bed")
     add_dataset("patients", *(f"{patient}.vcf.gz" for patient in PATIENT_POSITIONS))

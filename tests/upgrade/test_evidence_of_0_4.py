@@ -65,6 +65,24 @@ def test_only_the_datasets_that_the_new_rules_change_lose_their_coverage(tmp_pat
         assert get_dataset("patients")["cost"]["scanned_byte_count"] == 0
 
 
+def test_caller_is_recognized_under_another_name_of_its_call_set(tmp_path):
+    with start_upgraded_cluster(tmp_path) as deployment:
+        wait_until(lambda: get_verdict("array") == "inconclusive")
+        assert "PLINK has written it" in get_dataset("array")["warnings"][0]
+        for name in ("array-summary", "strelka-summary"):
+            deployment.run_command("summarize", "--manifest", f"{name}.tsv", "--output", name)
+            deployment.run_command("dataset", "add", name, "--site=s1", "--assembly=GRCh38", "--summary", name)
+            assert get_verdict(name) == "inconclusive", name
+
+
+def test_first_update_of_a_summary_needs_its_reference(tmp_path):
+    with open_archive(tmp_path, ARCHIVE_NAME) as deployment:
+        arguments = ["summarize", "--manifest=genome.tsv", "--output=normalized"]
+        assert "pass it as --reference" in deployment.run_command(*arguments, expected_status=1).stderr
+        assert "of which 0 were read" in deployment.run_command(*arguments, "--reference=reference.fa").stdout
+        deployment.run_command(*arguments)
+
+
 def test_automatic_read_leaves_most_daily_bytes_and_continues_with_more(tmp_path):
     with start_upgraded_cluster(tmp_path):
         wait_for_refusal(tmp_path, "mosaic-summary")

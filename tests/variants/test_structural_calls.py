@@ -349,3 +349,31 @@ def test_deletion_that_starts_in_a_pseudoautosomal_region_of_y_has_its_carriers(
         result = federation.get_result(**target)
         assert (result["carrier_count"], result["allele_count"], result["uncounted_datasets"]) == (1, 1, []), target
     assert federation.get_result(variant="chrY:2700000:A:<DUP>")["verdict"] != "present"
+
+
+def test_records_of_long_read_callers_are_not_absent(federation):
+    """They are those of SVIM, of `delly lr` and of Dysgu. The neutral CN and the line without SVTYPE stay absent."""
+    records = [
+        "chr1 10000 . N <DUP:TANDEM> . PASS SVTYPE=DUP:TANDEM;END=18000 GT:CN ./.:2",
+        f"chr1 30000 . A{'CGT' * 12} A . PASS SVTYPE=DEL GT:GQ ./.:0",
+        "chr1 40000 . A <TRA> . PASS SVTYPE=TRA;END=40001;CHR2=chr2;CHR2_POS=50000 GT 0/1",
+        "chr1 60000 . N <DUP> . PASS SVTYPE=DUP;END=68000 GT:CN ./.:2",
+        f"chr1 80000 . A{'CGT' * 12} A . PASS . GT:GQ ./.:0",
+        *(f"{contig} 90000 . N <DEL> . PASS SVTYPE=DEL;END=90100 GT 0/1" for contig in ("chr1", "chr2")),
+    ]
+    blocks = [f"{contig} 1 . A <NON_REF> . . END=200000 GT 0/0" for contig in ("chr1", "chr2")]
+    names = [federation.write_vcf("calls", "A", records), federation.write_vcf("blocks", "B", blocks)]
+    names.append(federation.write_vcf("witness", "B", records[-2:]))
+    requests = [
+        ({"variant": "chr1:10000:N:<DUP>"}, "inconclusive"),
+        ({"region": "chr1:12000-13000", "filter": {"variant_types": ["DUP"]}}, "inconclusive"),
+        ({"variant": f"chr1:30000:A{'CGT' * 12}:A"}, "inconclusive"),
+        ({"region": "chr1:29000-31000"}, "inconclusive"),
+        ({"region": "chr2:45000-55000", "filter": {"variant_types": ["BND"]}}, "inconclusive"),
+        ({"variant": "chr1:60000:N:<DUP>"}, "absent"),
+        ({"variant": f"chr1:80000:A{'CGT' * 12}:A"}, "absent"),
+    ]
+    for source in write_sources(federation, names):
+        assert register_source(federation, source).returncode == 0
+        for request, verdict in requests:
+            assert federation.get_result(**request)["verdict"] == verdict, (source, request)

@@ -33,7 +33,7 @@ pub struct Signature {
     pub(crate) declares_blocks: bool,
     /// A `##source` line names PLINK, which drops every field that shows how the genotypes were made.
     #[serde(default)]
-    pub(crate) is_from_plink: bool,
+    pub is_from_plink: bool,
     /// The header declares SVTYPE or the ALT of a structural variant.
     #[serde(default)]
     pub(crate) declares_structural_variants: bool,

@@ -17,6 +17,7 @@ pub enum LineFact {
     /// identifies the people of the file.
     SharedEvidence { people_hash: u64 },
     /// It replaces `SharedEvidence` once a person of the file is withdrawn. The variant then neither exists nor is absent.
+    /// It also marks an uncalled person who may be a carrier, as with CN 1 on X, which is a loss only for a female.
     WithdrawnEvidence,
     /// The FORMAT/PS of a call with a [`crate::Genotype::haplotype_index`].
     PhaseSet(u32),
@@ -26,6 +27,8 @@ pub enum LineFact {
     WidenedCarrier,
     /// A haploid call on X has CN 0. It stands for both copies if the person has two.
     NoCopies,
+    /// A carrier's call of a loss or a gain on an autosome has one copy, and does not show whether there is a second.
+    UnknownZygosity,
 }
 
 impl LineFact {
@@ -88,6 +91,7 @@ impl LineFacts {
                 LineFact::HaploidQuality(quality) => write_code(5 + u8::from(quality == CallQuality::High)),
                 LineFact::WidenedCarrier => write_code(7),
                 LineFact::NoCopies => write_code(8),
+                LineFact::UnknownZygosity => write_code(9),
                 LineFact::PhaseSet(phase_set) => {
                     write_code(4);
                     write_varint(phase_set.into(), output);
@@ -116,6 +120,7 @@ impl LineFacts {
                 6 => LineFact::HaploidQuality(CallQuality::High),
                 7 => LineFact::WidenedCarrier,
                 8 => LineFact::NoCopies,
+                9 => LineFact::UnknownZygosity,
                 _ => return None,
             };
             Some((fact, code & 1 == 1))

@@ -4,9 +4,11 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use encoding_rs::WINDOWS_1252;
+use fedvar_coverage::sample_names::is_generic_name;
 use fedvar_coverage::{Signature, SignatureBuilder};
 use fedvar_protocol::Digest;
-use fedvar_protocol::file::RecordLayout;
+use fedvar_protocol::file::{FieldKey, RecordLayout};
+use fedvar_protocol::inspection::{FileDefinition, hash_person_name};
 use foldhash::{HashSet, HashSetExt};
 
 use crate::bgzf::{Blocks, VirtualOffset, VirtualRange, has_no_data_in};
@@ -64,6 +66,8 @@ pub struct Header {
     pub sample_names: SampleNames,
     pub contigs: Vec<HeaderContig>,
     pub signature: Signature,
+    /// It declares GQX or RGQ.
+    pub declares_other_quality: bool,
     /// The size of the blocks that hold the header.
     pub compressed_size: u64,
     /// The address of the first byte after the header.
@@ -71,6 +75,24 @@ pub struct Header {
 }
 
 impl Header {
+    /// Fails if `bcftools merge --force-samples` has given a person a second column, which would count as another person,
+    /// and outlast their withdrawal. Different people can share a generic name.
+    pub fn check_forced_names(&self, definition: &FileDefinition) -> std::result::Result<(), String> {
+        let forced_names = self.sample_names.iter().enumerate().filter_map(|(index, name)| {
+            let (number, name) = name.split_once(':')?;
+            (number.parse::<u16>().is_ok() && !is_generic_name(&hash_person_name(name))).then_some((name, index))
+        });
+        let indexes: HashMap<_, _> = forced_names.take_while(|_| definition.person.is_none()).collect();
+        match self.sample_names.iter().take_while(|_| !indexes.is_empty()).find_map(|name| indexes.get(name)) {
+            Some(index) => Err(format!(
+                "sample {} is another sample's name after a number and a colon, as `bcftools merge --force-samples` writes \
+                 it; remove that column, or rename it if it is another person",
+                index + 1
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Parses the header from the first bytes of a file, or returns `None` if it continues past them.
     pub fn parse(file_prefix: &[u8]) -> Result<Option<Self>> {
         let mut data = Vec::new();
@@ -214,7 +236,17 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
         }
     }
     let layout = if is_bcf { RecordLayout::from_bcf_dictionary(&keys.indexes) } else { RecordLayout::Vcf };
-    Ok(Header { layout, sample_names, contigs, signature: signature.finish(), compressed_size, end })
+    let quality_keys = [FieldKey::EmpiricalGenotypeQuality, FieldKey::ReferenceGenotypeQuality];
+    let declares_other_quality = quality_keys.iter().any(|key| keys.indexes.contains_key(key.name()));
+    Ok(Header {
+        layout,
+        sample_names,
+        contigs,
+        signature: signature.finish(),
+        declares_other_quality,
+        compressed_size,
+        end,
+    })
 }
 
 /// Returns the value of `key` in the `key=value,key="value">` part of a structured line.

@@ -137,6 +137,19 @@ impl RecordKinds {
     pub fn lacks_genotypes(self) -> bool {
         self.contains(Self::VARIANT) && !self.contains(Self::CALL) && !self.to_content().has_blocks()
     }
+
+    /// Fails for a file of several samples with variants and reference blocks, in which nobody is called.
+    /// Its carriers would be missing, so another dataset's witness would make their variants absent.
+    pub fn check_genotyping(self, sample_count: u32) -> Result<(), &'static str> {
+        let is_ungenotyped =
+            self.contains(Self::VARIANT) && self.contains(Self::REFERENCE_BLOCK) && !self.contains(Self::CALL);
+        match is_ungenotyped && sample_count > 1 {
+            true => Err(
+                "it has reference blocks and variants, but no called GT, as after CombineGVCFs; genotype it first, as with GenotypeGVCFs",
+            ),
+            false => Ok(()),
+        }
+    }
 }
 
 /// The positions of one or more records on a contig, from which its gaps follow.

@@ -136,6 +136,8 @@ declare_field_keys! {
     SampleFilter: "FT" in FORMAT,
     PhredLikelihoods: "PL" in FORMAT,
     Likelihoods: "GL" in FORMAT,
+    /// Dysgu's name for `MatePosition`.
+    EndContigPosition: "CHR2_POS" in INFO,
 }
 
 /// In a BCF layout, the keys that start with [`SUBSET_COUNT_PREFIX`] are the `other_keys` from this index on.

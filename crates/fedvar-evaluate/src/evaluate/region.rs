@@ -15,7 +15,7 @@ use crate::quality::{CallFilter, CallQuality, has_call_quality};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, for_each_set_bit};
 use crate::strata::Group;
 use crate::track::Tracks;
-use crate::{EvaluateError, ListedVariant, Reason};
+use crate::{EvaluateError, LineFact, ListedVariant, Reason};
 
 impl Evaluator<'_> {
     /// Returns the answer for no variants.
@@ -313,7 +313,12 @@ impl Evaluator<'_> {
             let event = StructuralEvent::from_key(self.contig, &row.key);
             row.visit_members(Detail::Carriers, self.strata.number_count(), decoder, |class, _, members| {
                 let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
-                let genotype = class.call.get_genotype_for_ploidy(self.options.pass_only, ploidy);
+                let mut genotype = class.call.get_genotype_for_ploidy(self.options.pass_only, ploidy);
+                if genotype.copy_count == 1
+                    && class.call.iter_facts(self.options.pass_only).any(|fact| fact == LineFact::UnknownZygosity)
+                {
+                    (genotype.is_exclusive, genotype.called_count) = (false, 1);
+                }
                 if let (1.., ClassMembers::Known(people)) = (genotype.copy_count, members) {
                     dosages.add_carriers(genotype, class.call.has_both_haplotypes(), event, people);
                     if let Some(event) = event {

@@ -112,6 +112,12 @@ impl CopyNumbers {
         genotypes.widen_haploid_calls(self.haploid.iter().map(|&(column, copy_number)| (column, copy_number == 0)));
     }
 
+    /// XHMM writes one allele for both copies of an autosome too, and no CN. Call it after [`Self::widen_haploid_calls`].
+    pub fn mark_remaining_haploid_calls(genotypes: &mut Genotypes) {
+        let columns = genotypes.list_haploid_carriers();
+        genotypes.ploidy_facts.extend(columns.into_iter().map(|column| (column, LineFact::UnknownZygosity)));
+    }
+
     /// On X, widens only the calls whose CN suggests two chromosomes. A male's are usually CN 1 for REF, and 0 or 2 for
     /// an ALT. A carrier keeps a fact by which a known sex corrects that choice.
     pub fn widen_calls_on_x(&self, genotypes: &mut Genotypes) {
@@ -155,13 +161,20 @@ impl CopyNumbers {
     /// Calls the samples for a record with `alleles`. `selected` has each kept variant with its allele index.
     pub fn call_alleles<'a>(
         &self,
-        is_autosome: bool,
+        (is_autosome, is_x): (bool, bool),
         alleles: &[CopyNumberAllele],
         selected: impl Iterator<Item = (&'a Variant, u16)> + Clone,
         genotypes: &mut Genotypes,
     ) {
         let mut candidates_by_number = BTreeMap::new();
+        let is_tandem = |variant: &Variant| get_symbolic_id(&variant.alternate) == Some("DUP:TANDEM");
+        let tandem_alleles = Vec::from_iter(selected.clone().filter(|entry| is_tandem(entry.0)).map(|entry| entry.1));
         for &(column, copy_number) in &self.uncalled {
+            // SVIM's CN is the copies on the duplicated haplotype.
+            if copy_number == 2 && !tandem_alleles.is_empty() {
+                genotypes.possible_evidence.extend(tandem_alleles.iter().map(|&allele| (allele, column)));
+                continue;
+            }
             let (is_ambiguous, selected_candidates) = &*candidates_by_number.entry(copy_number).or_insert_with(|| {
                 let candidates = list_candidates(alleles, copy_number, is_autosome);
                 let entries = selected.clone().filter(|(variant, _)| candidates.contains(variant));
@@ -172,9 +185,13 @@ impl CopyNumbers {
                 let dosage =
                     Dosage { copy_count: if copy_number == 0 { 2 } else { 1 }, is_exclusive: copy_number == 0 };
                 genotypes.carriers.extend(selected_candidates.iter().map(|&allele| Carrier { column, allele, dosage }));
+                // Both chromosomes can have gained a copy.
+                genotypes.ploidy_facts.extend((copy_number > 3).then_some((column, LineFact::UnknownZygosity)));
             } else if is_autosome || copy_number != 1 {
                 // Outside the autosomes, the normal copy number depends on the person's sex, which is unknown.
                 genotypes.evidence.extend(selected_candidates.iter().map(|&allele| (allele, column)));
+            } else if is_x {
+                genotypes.possible_evidence.extend(selected_candidates.iter().map(|&allele| (allele, column)));
             }
         }
     }

@@ -467,6 +467,9 @@ impl<'a> RecordCollector<'a> {
         if record.lacks_alternate && has_genotypes {
             self.store_unnamed_alleles(site);
         }
+        if has_genotypes && !self.selected_alleles.is_empty() && !self.genotypes.has_called_allele() {
+            self.mark_uncalled_typed_alleles(site);
+        }
         if record.has_symbolic_allele || record.is_reference_block || record.keeps_span || self.seeks_call {
             self.read_other_fields(site, samples, has_genotypes)?;
         } else {
@@ -506,6 +509,20 @@ impl<'a> RecordCollector<'a> {
                 columns,
                 false,
             );
+        }
+    }
+
+    /// A structural caller can list a variant that it found without a called GT, also one that is small by its length.
+    #[cold]
+    fn mark_uncalled_typed_alleles(&mut self, site: &impl SiteFields) {
+        if site.get_info_text(FieldKey::Type).is_none() {
+            return;
+        }
+        let alleles = self.batch.get_last_alleles(self.selected_alleles.len()).iter().zip(&self.selected_alleles);
+        for (_, &index) in alleles.filter(|(allele, _)| {
+            fedvar_genome::variant_type::VariantClass::from_variant(&allele.variant, allele.attributes).is_small()
+        }) {
+            self.genotypes.possible_evidence.extend((0..self.decoder.sample_count).map(|column| (index, column)));
         }
     }
 
@@ -563,6 +580,9 @@ impl<'a> RecordCollector<'a> {
                 if decoder.is_autosome || self.is_x && is_pseudoautosomal(decoder, record.outline.span) =>
             {
                 copy_numbers.widen_haploid_calls(self.genotypes);
+                if !self.copy_number_alleles.is_empty() {
+                    CopyNumbers::mark_remaining_haploid_calls(self.genotypes);
+                }
             }
             Some(copy_numbers) if self.is_x && changes_copy_number => copy_numbers.widen_calls_on_x(self.genotypes),
             _ => {}
@@ -594,7 +614,12 @@ impl<'a> RecordCollector<'a> {
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
             if !self.copy_number_alleles.is_empty() {
                 let selected = alleles.iter().map(|allele| &allele.variant).zip(self.selected_alleles.iter().copied());
-                copy_numbers.call_alleles(decoder.is_autosome, &self.copy_number_alleles, selected, self.genotypes);
+                copy_numbers.call_alleles(
+                    (decoder.is_autosome, self.is_x),
+                    &self.copy_number_alleles,
+                    selected,
+                    self.genotypes,
+                );
                 has_genotypes = true;
             }
         }

@@ -165,7 +165,7 @@ fn parse_typed_locus(text: &str) -> Option<(&str, PossibleInterval)> {
     is_valid.then(|| (contig_name, PossibleInterval::new(interval, class, Placement::Span)))
 }
 
-/// Returns INFO/CHR2 with END2 or POS2, or else with END if that is on another contig.
+/// Returns INFO/CHR2 with END2, POS2 or CHR2_POS, or else with END if that is on another contig.
 fn parse_symbolic_mate<'a>(
     site: &'a impl SiteFields,
     class: VariantClass,
@@ -174,6 +174,7 @@ fn parse_symbolic_mate<'a>(
     let name =
         parse_end_contig(site).filter(|_| matches!(class, VariantClass::Breakend | VariantClass::OtherSymbolic))?;
     let parse_position = |key| to_position((*site.parse_info_values(key)?.first()?)? as f64);
-    let position = [FieldKey::MateEnd, FieldKey::MatePosition].into_iter().find_map(parse_position);
+    let position =
+        [FieldKey::MateEnd, FieldKey::MatePosition, FieldKey::EndContigPosition].into_iter().find_map(parse_position);
     Some((name, position.or_else(|| site.parse_end().filter(|_| !is_same_contig(name, contig_name)))?))
 }

@@ -129,6 +129,16 @@ impl Genotypes {
         }
     }
 
+    /// Returns the columns whose call is one ALT.
+    pub fn list_haploid_carriers(&self) -> Vec<u32> {
+        let is_haploid = |carrier: &&Carrier| carrier.dosage == Dosage { copy_count: 1, is_exclusive: true };
+        let mut columns = Vec::from_iter(self.carriers.iter().filter(is_haploid).map(|carrier| carrier.column));
+        self.bitmaps.for_each_group(|index, group| {
+            for_each_set_bit(&[group[CallClass::Hemizygous]], |bit| columns.push(64 * index as u32 + bit));
+        });
+        columns
+    }
+
     /// Removes the calls of `columns`, which include every carrier.
     pub fn remove_calls(&mut self, columns: &[u32]) {
         for &column in columns {

@@ -83,10 +83,13 @@ pub(crate) struct Genotypes {
     pub phased_calls: Vec<PhasedCall>,
     /// Each column with a [`fedvar_evaluate::LineFact::HaploidQuality`], in ascending order.
     pub haploid_qualities: Vec<(u32, fedvar_evaluate::CallQuality)>,
-    /// Each column with a [`fedvar_evaluate::LineFact::WidenedCarrier`] or a [`fedvar_evaluate::LineFact::NoCopies`].
+    /// Each column with a [`fedvar_evaluate::LineFact::WidenedCarrier`], a [`fedvar_evaluate::LineFact::NoCopies`] or an
+    /// [`fedvar_evaluate::LineFact::UnknownZygosity`].
     pub ploidy_facts: Vec<(u32, fedvar_evaluate::LineFact)>,
     /// Each allele index with an uncalled column whose copy number shows it.
     pub evidence: Vec<(u16, u32)>,
+    /// The same for a column that may have the allele, as by its sex or by a convention of its caller.
+    pub possible_evidence: Vec<(u16, u32)>,
     /// Each allele index with a column that has a [`fedvar_evaluate::LineFact::RecordCopies`], and its hash.
     pub sibling_hashes: Vec<(u16, u32, u64)>,
     partitioner: Partitioner,
@@ -115,6 +118,7 @@ impl Genotypes {
         self.haploid_qualities.clear();
         self.ploidy_facts.clear();
         self.evidence.clear();
+        self.possible_evidence.clear();
         self.sibling_hashes.clear();
     }
 

@@ -121,6 +121,7 @@ impl Genotypes {
             self.half_called_columns.len(),
             self.haploid_qualities.len(),
             self.ploidy_facts.len(),
+            self.possible_evidence.len(),
         ];
         lists.iter().sum::<usize>() + self.evidence.len() + self.sibling_hashes.len() + self.phased_calls.len() > 0
     }
@@ -131,6 +132,7 @@ impl Genotypes {
         if self.has_irregular_calls() {
             self.carriers.sort_by_key(|carrier| carrier.allele);
             self.evidence.sort_unstable();
+            self.possible_evidence.sort_unstable();
             self.sibling_hashes.sort_unstable();
         }
     }
@@ -196,6 +198,8 @@ impl Genotypes {
         edits.extend(self.half_called_columns.iter().map(|&column| (column, CallEdit::HalfCall)));
         let evidence = select_allele(&self.evidence, allele.index, |entry| entry.0);
         edits.extend(evidence.iter().map(|&(_, column)| (column, CallEdit::UncountedEvidence)));
+        let evidence = select_allele(&self.possible_evidence, allele.index, |entry| entry.0);
+        edits.extend(evidence.iter().map(|&(_, column)| (column, CallEdit::PloidyFact(LineFact::WithdrawnEvidence))));
         let hashes = select_allele(&self.sibling_hashes, allele.index, |entry| entry.0);
         edits.extend(hashes.iter().map(|&(_, column, hash)| (column, CallEdit::SiblingHash(hash))));
         let haploid_qualities = self.haploid_qualities.iter().take_while(|_| allele.is_annotated);
@@ -242,7 +246,8 @@ impl Genotypes {
                         (genotype.haplotype_index, fact) = (Some(haplotype_index), phase_set.map(LineFact::PhaseSet));
                     }
                     CallEdit::Phase { .. } => {}
-                    CallEdit::PloidyFact(LineFact::WidenedCarrier) if genotype.copy_count == 0 => {}
+                    CallEdit::PloidyFact(LineFact::WidenedCarrier | LineFact::UnknownZygosity)
+                        if genotype.copy_count == 0 => {}
                     CallEdit::PloidyFact(ploidy_fact) => fact = Some(ploidy_fact),
                     CallEdit::HaploidQuality(quality) => fact = Some(LineFact::HaploidQuality(quality)),
                 }

@@ -37,7 +37,7 @@ pub struct BatchReader<'a> {
     faults: Mutex<Vec<String>>,
 }
 
-fn open_source(source: &Source) -> Result<SourceFile> {
+pub fn open_source(source: &Source) -> Result<SourceFile> {
     SourceFile::open_location(&source.location, Some(&source.version), source.index_location.clone())
 }
 
@@ -76,11 +76,10 @@ impl<'a> BatchReader<'a> {
 
     /// Reads the records at the given bytes of each source. It fails once it has tried all, if some cannot be read.
     pub fn read_ranges(&self, ranges: &[(&Source, Range<u64>)]) -> Result<Vec<Run>> {
-        let Invocation { options, sources, pool, .. } = self.invocation;
-        ensure!(
-            ranges.is_empty() || options.reference.is_some() || sources.reference_digest.is_none(),
-            "the previous version was made with a reference; pass it as --reference, or use --rebuild to do without one"
-        );
+        let pool = &self.invocation.pool;
+        if !ranges.is_empty() {
+            self.invocation.require_reference()?;
+        }
         let (whole_files, slices): (Vec<_>, Vec<_>) =
             ranges.iter().partition(|(source, range)| *range == (0..source.version.size));
         let (sources, thread_count) =
@@ -227,6 +226,15 @@ impl<'a> BatchReader<'a> {
             (SAMPLED_POSITION_COUNT / self.invocation.sources.files.len()).max(16),
         );
         let column_count = scanned.column_count;
+        scanned
+            .kinds
+            .check_genotyping(column_count)
+            .map_err(anyhow::Error::msg)
+            .with_context(|| describe_fault(source))?;
+        file.header
+            .check_forced_names(definition)
+            .map_err(anyhow::Error::msg)
+            .with_context(|| describe_fault(source))?;
         if column_count > 0 {
             definition.check_genotyped_person().map_err(anyhow::Error::msg).with_context(|| describe_fault(source))?;
         }

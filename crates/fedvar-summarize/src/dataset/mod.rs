@@ -9,11 +9,11 @@ mod sources;
 mod unchanged;
 mod withdrawals;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fedvar_coverage::CallSet;
 use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path, mark_targeted_identity};
@@ -125,8 +125,37 @@ impl<'a> Invocation<'a> {
         };
         if let Some(version) = self.previous.as_ref().filter(|_| !self.options.rebuilds) {
             self.sources.inherit_reference(version);
+            if version.head.evidence_version == EvidenceVersion::RELEASE_0_4 {
+                // The next version adds the repeat rows, and no later update would.
+                self.require_reference()?;
+                if self.has_changed_caller() {
+                    self.previous.iter_mut().for_each(|version| version.files.clear());
+                }
+            }
         }
         Ok(())
+    }
+
+    fn require_reference(&self) -> Result<()> {
+        ensure!(
+            self.options.reference.is_some() || self.sources.reference_digest.is_none(),
+            "the previous version was made with a reference; pass it as --reference, or use --rebuild to do without one"
+        );
+        Ok(())
+    }
+
+    /// Returns whether a file of the previous version is of PLINK or has GQX or RGQ. Version 0.4 stored neither, and the name
+    /// of a call set need not show them. It reads one header of each pipeline.
+    fn has_changed_caller(&self) -> bool {
+        let sources: HashMap<_, _> =
+            self.sources.files.iter().map(|source| (hash_path(&source.definition.path), source)).collect();
+        let files = self.previous.iter().flat_map(|version| &version.files);
+        let files = files.filter_map(|file| Some((&file.signature, *sources.get(&file.path_hash)?)));
+        files.unique_by(|(signature, _)| *signature).any(|(_, source)| {
+            // The read of all files reports a fault.
+            batches::open_source(source)
+                .map_or(true, |file| file.header.declares_other_quality || file.header.signature.is_from_plink)
+        })
     }
 
     fn get_reusable_version(&self) -> Option<&Version> {

@@ -106,6 +106,8 @@ pub(super) async fn inspect_file(
     let (is_verified, read_sizes);
     ((entry.contigs, read_sizes), is_verified) = (contigs.into_iter().unzip(), evidence.is_exhaustive());
     if is_verified {
+        let reject_file = |cause: &str| FileError::Invalid(cause.into()).into_task_error(&definition.path);
+        survey.kinds.check_genotyping(entry.sample_count).map_err(reject_file)?;
         (entry.content, entry.lacks_genotypes) = (survey.kinds.to_content(), survey.kinds.lacks_genotypes());
     }
     let header_size = header.compressed_size;
@@ -184,6 +186,7 @@ async fn open_file(access: &SiteAccess, paths: &FileDefinition) -> Result<OpenFi
     let header_size = first_record.map(|offset| offset.block_offset() + MAX_BLOCK_SIZE as u64);
     let (header, is_first_record_indexed) =
         retry_corruption(|| read_header(access, &data, header_size, first_record)).await.map_err(describe_error)?;
+    header.check_forced_names(paths).map_err(|cause| describe_error(FileError::Invalid(cause)))?;
     let (index_object, index, index_digest) = index?;
     let describe_end_error = |error| match error {
         FileError::Format(_) => describe_error(describe_mismatch("no valid block is at its last offset")),

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use self::names::{compare_names, needs_name_comparison};
 use self::rescan::{Rescan, can_read_again};
-use self::review::review_dataset;
+use self::review::{may_be_from_plink, review_dataset};
 use super::attempts::Attempt;
 use super::file_contigs::FileContigLimit;
 use super::positions::{create_purge, has_exact_positions, round_stored_positions};
@@ -73,13 +73,14 @@ fn find_next_step(catalog: &Catalog, dataset: &Dataset, update: &Update) -> Opti
     if update.next_attempt_time > Some(Instant::now()) || is_validating(catalog, &dataset.id) {
         return None;
     }
-    // The catalog does not show all that can outdate a summary of 0.4.
-    let is_summary_of_0_4 = dataset.summary_path.is_some() && dataset.evidence_version == EvidenceVersion::RELEASE_0_4;
+    // The catalog does not show all that can outdate the data of 0.4.
+    let may_be_outdated = dataset.evidence_version == EvidenceVersion::RELEASE_0_4
+        && (dataset.summary_path.is_some() || dataset.call_sets.iter().any(may_be_from_plink));
     if !update.is_refused && has_exact_positions(&catalog.dataset_files[&dataset.id]) {
         Some(Step::RoundPositions)
     } else if catalog.sites.get(&dataset.site).is_none_or(|site| site.paused) {
         None
-    } else if !update.is_refused && !update.is_reviewed && (is_summary_of_0_4 || dataset.is_outdated()) {
+    } else if !update.is_refused && !update.is_reviewed && (may_be_outdated || dataset.is_outdated()) {
         Some(Step::Review)
     } else if !update.skips_names && needs_name_comparison(catalog, dataset) {
         Some(Step::CompareNames)
@@ -184,7 +185,7 @@ async fn update_dataset(
         return commit_update(state, catalog, new_dataset, files, "compared the names of a dataset").await;
     }
     if step == Step::Review {
-        let new_dataset = review_dataset(&validator, dataset, &files).await?;
+        let new_dataset = review_dataset(&mut validator, dataset, &files).await?;
         update.is_reviewed = new_dataset == **dataset;
         return match update.is_reviewed {
             true => Ok(()),
