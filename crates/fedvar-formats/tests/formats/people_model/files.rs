@@ -89,6 +89,10 @@ pub struct Call {
     pub alleles: Vec<Option<usize>>,
     /// The ALTs that the sample makes present without a count.
     pub uncounted_indexes: Vec<usize>,
+    /// The ALTs that an uncalled sample may have.
+    pub possible_indexes: Vec<usize>,
+    /// One copy of a loss or a gain can be two.
+    pub has_open_dosage: bool,
     has_low_quality: bool,
 }
 
@@ -134,7 +138,11 @@ impl Call {
         let mut called_indexes = values.genotype.iter().flatten();
         match values.copy_number {
             _ if called_indexes.clone().any(|&index| index > 0 || !lacks_reads) => {
-                Self::from_genotype(values).widen(values.copy_number.filter(|_| alternates[0].starts_with('<')))
+                let call =
+                    Self::from_genotype(values).widen(values.copy_number.filter(|_| alternates[0].starts_with('<')));
+                let changes_copy_number =
+                    |alternate: &&str| matches!(get_symbolic_type(alternate), Some("DEL" | "DUP" | "CNV"));
+                Self { has_open_dosage: call.alleles.len() == 1 && alternates.iter().any(changes_copy_number), ..call }
             }
             _ if called_indexes.next().is_some() => Self::default(),
             Some(copy_number) if alternates[0].starts_with('<') => Self::from_copy_number(copy_number, alternates),
@@ -143,6 +151,11 @@ impl Call {
     }
 
     fn from_copy_number(copy_number: usize, alternates: &[&str]) -> Self {
+        let possible_indexes =
+            Vec::from_iter((1..=alternates.len()).filter(|index| alternates[index - 1] == "<DUP:TANDEM>"));
+        if copy_number == 2 && !possible_indexes.is_empty() {
+            return Self { possible_indexes, ..Self::default() };
+        }
         let direction = if copy_number < 2 { "DEL" } else { "DUP" };
         let has_direction = |&index: &usize| {
             copy_number != 2 && [Some(direction), Some("CNV")].contains(&get_symbolic_type(alternates[index - 1]))
@@ -155,7 +168,10 @@ impl Call {
             _ => find_allele(copy_number.saturating_sub(1)).or(find_allele(copy_number)),
         };
         match index {
-            Some(_) => Self::from_alleles(&[if copy_number == 0 { index } else { Some(0) }, index]),
+            Some(_) => Self {
+                has_open_dosage: copy_number > 3,
+                ..Self::from_alleles(&[if copy_number == 0 { index } else { Some(0) }, index])
+            },
             None => Self { uncounted_indexes: indexes, ..Self::default() },
         }
     }

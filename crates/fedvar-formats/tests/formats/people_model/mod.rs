@@ -114,10 +114,26 @@ impl Model {
         self.list_lines(is_match).any(|(file, _)| file.has_person(people))
     }
 
-    /// As [`Self::is_listed`], for the lines without GT in the files with a withdrawn person.
+    /// As [`Self::is_listed`], for the lines without GT in the files with a withdrawn person, and for uncalled possible carriers.
     pub fn has_withdrawn_evidence(&self, people: &[u32], is_match: Predicate) -> bool {
+        self.has_call_of_allele(people, is_match, |call, index| call.possible_indexes.contains(&index))
+            || self.list_lines(is_match).any(|(file, record)| {
+                record.is_uncounted_evidence && file.has_person(people) && file.has_person(&self.withdrawn_people)
+            })
+    }
+
+    /// Returns whether `is_selected` holds for a call of one of `people`, and the index of an ALT that matches.
+    pub fn has_call_of_allele(
+        &self,
+        people: &[u32],
+        is_match: Predicate,
+        is_selected: fn(&files::Call, usize) -> bool,
+    ) -> bool {
         self.list_lines(is_match).any(|(file, record)| {
-            record.is_uncounted_evidence && file.has_person(people) && file.has_person(&self.withdrawn_people)
+            let mut calls = file.people.iter().zip(&record.calls).filter(|(person, _)| people.contains(person));
+            calls.any(|(_, call)| {
+                record.variants.iter().any(|(index, variant)| is_match(variant) && is_selected(call, *index))
+            })
         })
     }
 

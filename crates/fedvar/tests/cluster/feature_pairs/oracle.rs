@@ -39,6 +39,8 @@ struct Lookup {
     counts: VariantCounts,
     /// In the order of the cohort's people.
     person_counts: Vec<VariantCounts>,
+    /// Those of the cohort's people, by their index, whose one copy can be two.
+    open_dosage_indexes: Vec<usize>,
     covered_count: usize,
     has_sites_only_file: bool,
     is_listed: bool,
@@ -148,6 +150,12 @@ impl Cohort<'_> {
         for &person in &self.people {
             let (counts, is_covered) = model.count_person(person, local, is_match);
             lookup.counts += counts;
+            let is_open = model.has_call_of_allele(&[person], is_match, |call, index| {
+                call.has_open_dosage && call.alleles.contains(&Some(index))
+            });
+            lookup
+                .open_dosage_indexes
+                .extend((is_open && counts.allele_count == 1).then_some(lookup.person_counts.len()));
             lookup.person_counts.push(counts);
             lookup.covered_count += usize::from(is_covered);
         }
@@ -737,13 +745,14 @@ impl<'a> Oracle<'a> {
             let mut calls = cohort.list_record_copies(cohort.people[person_index], &kept_variants);
             for (variant, lookups) in kept_variants.iter().zip(&kept_lookups) {
                 let counts = lookups[cohort_index].person_counts[person_index];
-                let own_dosage = counts.allele_count + counts.hemizygous_count;
+                let is_open = lookups[cohort_index].open_dosage_indexes.contains(&person_index);
+                let own_dosage = if is_open { 1 } else { counts.allele_count + counts.hemizygous_count };
                 match is_structural(variant) {
                     true => calls.extend((own_dosage > 0).then_some((variant.span(), own_dosage))),
                     false => dosage += own_dosage,
                 }
                 copy_count += counts.allele_count;
-                max_dosage += own_dosage + counts.unknown_zygosity_carrier_count;
+                max_dosage += if is_open { 2 } else { own_dosage + counts.unknown_zygosity_carrier_count };
             }
             [copy_count, dosage + sum_distant_calls(&calls, min_dosage), max_dosage]
         };
