@@ -250,26 +250,60 @@ def test_only_case_with_another_kind_of_file_has_no_visible_status(federation, s
     assert (result["verdict"], result["unknown_value_carrier_count"]) == ("inconclusive", 1), result
 
 
-@pytest.mark.known_bug("privacy-103", "nothing shows who is male if females have records on Y")
-def test_only_male_case_is_hidden_if_everybody_has_a_record_on_y(federation):
-    paths = []
+@pytest.mark.parametrize("source", SOURCES)
+@pytest.mark.parametrize("cause", ["females on Y", "own targets", "diploid calls"])
+@pytest.mark.parametrize("male_case_count", [1, 3])
+def test_only_male_case_is_withheld_without_sexes_in_the_sheet(federation, source, cause, male_case_count):
+    """The first cases and the controls are males. Each person has their own variant on X, and one in its PAR1."""
+    paths, targets, male_call = [], [], "1/1" if cause == "diploid calls" else "1"
+    kit = federation.write_table("kit.bed", "chrX 0 6000000", "chrY 5000000 5001000").name
     for index, name in enumerate(NAMES):
-        call = "1" if index == 0 or index >= 11 else "0/1"
-        records = [format_snv(5_000_100 + index, call, "chrX"), format_snv(5_000_100, "1", "chrY")]
+        is_male = index < male_case_count or index >= 11
+        records = [format_snv(20_000 + index, "0/1", "chrX")]
+        records += [format_snv(5_000_100 + index, male_call if is_male else "0/1", "chrX")]
+        records += [format_snv(5_000_050, "1", "chrY")] * (cause == "females on Y")
+        records += [format_snv(5_000_100 + index, male_call, "chrY")] * is_male
         paths.append(federation.write_vcf(f"{name}-{next(dataset_numbers)}", name, records))
-    register_files(federation, "files", paths)
-    rows = federation.get_result(kind="records", region="chrX", people={"status": ["case"]})["records"]
-    check_promise(not any(row["hemizygous_count"] for row in rows), rows)
+        targets += [kit] * (cause != "females on Y")
+    register_files(federation, source, paths, targets=targets)
+    for contig in ("chrX", "chrY"):
+        for target in (
+            {"variant": f"{contig}:5000100:A:G"},
+            {"kind": "records", "region": f"{contig}:5000100-5000100"},
+        ):
+            result = federation.get_result(**target, people={"status": ["case"]})
+            if male_case_count == 1 and (cause, contig) != ("diploid calls", "chrX"):
+                check_withheld(result)
+            else:
+                assert (result["verdict"], result["uncounted_datasets"]) == ("present", []), result
+    # The relatives are all female, and a pseudoautosomal call shows no sex.
+    assert federation.get_result(variant="chrX:5000105:A:G", people={"status": ["relative"]})["carrier_count"] == 1
+    assert federation.get_result(variant="chrX:20000:A:G", people={"status": ["case"]})["carrier_count"] == 1
+
+
+@pytest.mark.known_bug("privacy-103", "no exact count hides it; see the journal")
+def test_difference_of_two_qualities_is_not_the_only_person_with_low_depth(federation):
+    """P4 has too few reads, and carries every third variant. P0 carries every second."""
+    records = []
+    for number in range(12):
+        dosages = {0: number % 2 == 0, 4: number % 3 == 0}
+        calls = (f"0/{int(dosages.get(index, 0))}:{8 if index == 4 else 30}" for index in range(len(NAMES)))
+        records.append(f"chr1 {100 * number + 100} . A G . PASS . GT:DP {' '.join(calls)}")
+    register_files(federation, "files", [write_joint_file(federation, records)])
+    request = {"variants": [f"chr1:{100 * number + 100}:A:G" for number in range(12)], "people": {"status": ["case"]}}
+    results = [federation.get_result(**request, calls=calls)["variants"] for calls in ("all", "high_quality")]
+    differences = [left["allele_count"] - right["allele_count"] for left, right in zip(*results, strict=True)]
+    check_promise(differences != [1, 0, 0] * 4, differences)
 
 
 def test_only_haploid_case_is_withheld_without_any_sexes(federation):
     males = dict.fromkeys([0, *range(11, 17)], "0")
     records = [format_snv(5_000_000, format_calls(males | {0: "1"}), "chrX")]
-    # A caller that writes `0/0` for a male without the variant shows no set of males.
+    # A caller can write `0/0` for a male without the variant.
     records.append(format_snv(5_001_000, format_calls({0: "1"}), "chrX"))
     register_files(federation, "files", [write_joint_file(federation, records)])
     check_withheld(federation.get_result(variant="chrX:5000000:A:G", people={"status": ["case"]}))
-    assert federation.get_result(variant="chrX:5001000:A:G", people={"status": ["case"]})["hemizygous_count"] == 1
+    check_withheld(federation.get_result(variant="chrX:5001000:A:G", people={"status": ["case"]}))
 
 
 def test_withheld_call_keeps_its_related_variants_and_segments_from_being_absent(federation):

@@ -1,6 +1,10 @@
 //! The classes of a sample sheet, and the people whose genotypes their counts would isolate at one variant.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, overlaps_any};
 
 use crate::sample_set::SampleSet;
 
@@ -9,14 +13,23 @@ const NO_COHORT: u32 = u32::MAX;
 /// Disjoint sets of people. Each selection and each group of a query is a union of them.
 ///
 /// A cohort is *isolated* at a variant if it has genotyped people there, but fewer than `min_genotyped_count`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Cohorts {
     /// More than half of `min_cohort_size`, so that a few missing calls leave the smallest cohort its counts.
     min_genotyped_count: usize,
     /// From the largest cohort to the smallest.
-    people_by_cohort: Vec<Vec<u32>>,
+    people_by_cohort: Arc<[Vec<u32>]>,
     /// By person number, an index into `people_by_cohort`, or [`NO_COHORT`].
-    cohort_indexes: Vec<u32>,
+    cohort_indexes: Arc<[u32]>,
+    inferred_males: Option<Arc<InferredMales>>,
+}
+
+/// The people whose other calls show that they are male, in a dataset whose sheet has no sexes.
+#[derive(Debug)]
+pub struct InferredMales {
+    pub people: SampleSet,
+    /// The intervals of X in which their calls are diploid.
+    pub diploid_intervals: Vec<Interval>,
 }
 
 impl Cohorts {
@@ -28,7 +41,26 @@ impl Cohorts {
         for (index, people) in (0..).zip(&people_by_cohort) {
             people.iter().for_each(|&person| cohort_indexes[person as usize] = index);
         }
-        Self { min_genotyped_count: min_cohort_size as usize / 2 + 1, people_by_cohort, cohort_indexes }
+        Self {
+            min_genotyped_count: min_cohort_size as usize / 2 + 1,
+            people_by_cohort: people_by_cohort.into(),
+            cohort_indexes: cohort_indexes.into(),
+            inferred_males: None,
+        }
+    }
+
+    pub fn with_inferred_males(&self, males: Arc<InferredMales>) -> Self {
+        Self { inferred_males: Some(males), ..self.clone() }
+    }
+
+    /// Returns the inferred males, if only they have haploid calls at `position` of `contig`.
+    pub(crate) fn find_inferred_males(&self, contig: &ContigKey, position: u64) -> Option<&SampleSet> {
+        let males = self.inferred_males.as_deref()?;
+        let is_haploid = match contig.as_str() {
+            "X" => !overlaps_any(&males.diploid_intervals, Interval::new(position, position)),
+            name => name == "Y",
+        };
+        is_haploid.then_some(&males.people)
     }
 
     pub fn memory_size(&self) -> usize {

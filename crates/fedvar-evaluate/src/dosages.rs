@@ -190,6 +190,15 @@ impl RegionDosages {
         self.entries.iter().any(|entry| (entry.dosage + 1..=entry.max_dosage).contains(&self.min_dosage))
     }
 
+    /// Returns everybody with an allele, and those with a hemizygous call.
+    pub fn list_carriers(&self) -> [SampleSet; 2] {
+        let hemizygous_entries = self.entries.iter().filter(|entry| entry.dosage > entry.allele_count);
+        [
+            self.entries.iter().map(|entry| entry.person).collect(),
+            hemizygous_entries.map(|entry| entry.person).collect(),
+        ]
+    }
+
     pub(crate) fn memory_size(&self) -> usize {
         size_of_val(&*self.entries) + size_of_val(&*self.structural_calls)
     }

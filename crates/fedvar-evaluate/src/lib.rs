@@ -58,7 +58,7 @@ pub use build::{
 };
 pub use call::{Call, CallClass, Genotype, SitesOnlyEvidence};
 pub use callability::Callability;
-pub use cohorts::Cohorts;
+pub use cohorts::{Cohorts, InferredMales};
 pub use combination::{CombinedPeople, SetOperation};
 pub use counts::VariantCounts;
 pub use coverage::{ContigCoverage, Coverage, Declarations};

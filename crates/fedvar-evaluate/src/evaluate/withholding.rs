@@ -155,12 +155,14 @@ impl RowExaminer<'_, '_> {
             }
         }
         let DisclosedPeople { mut genotyped_people, mut haploid_people, carriers } = people;
+        let males = self.cohorts.find_inferred_males(contig, key.span.start).filter(|males| !males.is_empty());
+        males.iter().for_each(|males| haploid_people.insert_all(&males.intersect(&genotyped_people)));
         if let Some(withdrawn) = self.evaluator.groups.and_then(|groups| groups.first()?.withdrawn.as_deref()) {
             haploid_people.remove_all(&withdrawn.people);
         }
         let mut withheld_people = Vec::new();
-        // `hemizygous_count` tells the males from the others. If only carriers are haploid, so is anybody who carries.
-        if contig.as_str() == "X" && haploid_people.intersect(&carriers) != haploid_people {
+        // `hemizygous_count` tells the males from the others. If only carriers are haploid, the row shows no set of males.
+        if males.is_some() || contig.as_str() == "X" && haploid_people.intersect(&carriers) != haploid_people {
             genotyped_people.remove_all(&haploid_people);
             withheld_people = self.cohorts.select_withheld_people(&haploid_people, &carriers);
         }

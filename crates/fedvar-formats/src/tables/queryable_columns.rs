@@ -66,6 +66,10 @@ impl QueryableColumns {
         self
     }
 
+    pub fn has_sexes(&self) -> bool {
+        self.sexes.iter().any(Option::is_some) || self.undeclared_sexes.iter().any(Option::is_some)
+    }
+
     /// Makes `min_cohort_size` hold for each kind of `coverage`.
     pub fn with_coverage(self, coverage: CoverageStrata) -> Self {
         Self { coverage: coverage.into(), ..self }

@@ -234,9 +234,11 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
     let is_unconfirmed =
         |kind: ObjectKind, file_number| is_too_old(dataset.versions.get_age(kind.identify(file_number)));
     match key {
-        CacheKey::Index { .. } | CacheKey::SummaryHead { .. } | CacheKey::RemainingStrata { .. } | CacheKey::Sexes => {
-            false
-        }
+        CacheKey::Index { .. }
+        | CacheKey::SummaryHead { .. }
+        | CacheKey::RemainingStrata { .. }
+        | CacheKey::Sexes
+        | CacheKey::InferredMales => false,
         // A change of the sheet clears its confirmation.
         CacheKey::Sheet { .. } => dataset.versions.get_age(ObjectKind::Sheet.identify(0)) == Duration::MAX,
         CacheKey::CommonSums { .. } => {

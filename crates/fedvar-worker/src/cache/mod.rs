@@ -80,6 +80,8 @@ pub(crate) enum CacheKey {
     },
     /// Identifies only a load, whose result the dataset keeps.
     Sexes,
+    /// The same.
+    InferredMales,
     Sheet {
         min_cohort_size: u32,
         columns_hash: u64,

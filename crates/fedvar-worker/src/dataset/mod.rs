@@ -101,6 +101,8 @@ pub(crate) struct LoadedDataset {
     pub versions: FileVersions,
     /// The males and the females, once X or Y was queried.
     pub sexes: OnceLock<[SampleSet; 2]>,
+    /// Without sexes in the sheet, once X or Y was queried by its generalized values.
+    pub inferred_males: OnceLock<Arc<fedvar_evaluate::InferredMales>>,
     pub resident: Arc<ResidentData>,
     pub recent_misses: RecentMisses,
     /// The loads of its summary's pages that have needed the site.
@@ -184,6 +186,7 @@ impl LoadedDataset {
             page_miss_count: AtomicU64::new(0),
             interpolation_credit: AtomicI32::new(0),
             sexes: OnceLock::new(),
+            inferred_males: OnceLock::new(),
             resident: Arc::default(),
             recent_misses: RecentMisses::default(),
             shared_indexes: Mutex::default(),

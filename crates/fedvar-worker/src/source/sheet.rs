@@ -27,19 +27,21 @@ pub(crate) struct SheetColumns {
     pub table: PeopleTable,
     /// The classes, unless the users see the true values.
     pub cohorts: Option<Arc<Cohorts>>,
+    /// The classes were made for each sex, of a column in which somebody has one.
+    pub has_sexes: bool,
     /// By class.
     bitmaps: Vec<Option<SampleSet>>,
 }
 
 impl SheetColumns {
-    fn new(table: PeopleTable, number_count: u32, min_cohort_size: u32) -> Self {
+    fn new((table, has_sexes): (PeopleTable, bool), number_count: u32, min_cohort_size: u32) -> Self {
         let create_bitmap = |class_index| {
             let people = table.iter_people(class_index);
             (people.len() * MAX_BITMAP_COUNT >= number_count as usize).then(|| people.collect())
         };
         let people_by_class = (0..table.count_classes()).map(|index| table.iter_people(index).collect());
         let cohorts = (min_cohort_size > 1).then(|| Cohorts::new(people_by_class.collect(), min_cohort_size).into());
-        Self { bitmaps: (0..table.count_classes()).map(create_bitmap).collect(), cohorts, table }
+        Self { bitmaps: (0..table.count_classes()).map(create_bitmap).collect(), cohorts, has_sexes, table }
     }
 
     fn memory_size(&self) -> usize {
@@ -144,12 +146,13 @@ async fn list_counted_people(access: &DatasetAccess) -> Result<SampleSet, TaskEr
     Ok(people.intersect(&summary_people))
 }
 
-async fn read_table(access: &DatasetAccess, view: SheetView) -> Result<PeopleTable, TaskError> {
+/// Also returns [`SheetColumns::has_sexes`].
+async fn read_table(access: &DatasetAccess, view: SheetView) -> Result<(PeopleTable, bool), TaskError> {
     let dataset = access.dataset.clone();
     if !view.reads_sheet(access) {
         let mut table = PeopleTable::new([], &ColumnTypes::new());
         dataset.list_remaining_people().as_members().for_each(|person| _ = table.add_person(person, []));
-        return Ok(table);
+        return Ok((table, false));
     }
     let (content, types, counted_people) = tokio::try_join!(
         read_sheet(access),
@@ -180,7 +183,8 @@ async fn read_table(access: &DatasetAccess, view: SheetView) -> Result<PeopleTab
             }
             columns = columns.with_sexes(&sheet, definition.sex_column.as_deref()).with_coverage(coverage);
         }
-        Ok(columns.generalize(person_numbers, counted_people, view.min_cohort_size).0)
+        let has_sexes = columns.has_sexes();
+        Ok((columns.generalize(person_numbers, counted_people, view.min_cohort_size).0, has_sexes))
     };
     let table = access.with_class(class).site.run_job(generalize_sheet).await;
     table.map_err(|error| error.into_task_error(&access.get_object(ObjectKind::Sheet.identify(0)).path))

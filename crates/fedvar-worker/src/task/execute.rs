@@ -75,7 +75,7 @@ async fn answer_task(
     query_id: u128,
     usage: Arc<SourceUsage>,
 ) -> Result<TaskOutput, TaskError> {
-    let mut groups = divide_people(access, task, &usage).await?;
+    let mut groups = divide_people(access, task, query_id, &usage).await?;
     let undecided_people = groups.as_mut().map(|groups| std::mem::take(&mut groups.undecided_people));
     let Some(people) = undecided_people.filter(|people| !people.is_empty()) else {
         return answer_groups(access, task, query_id, usage, groups).await;

@@ -13,6 +13,7 @@ use crate::schedule::memory_budget::MemoryPermit;
 use crate::source::sheet::get_sheet;
 use crate::source::versions::DatasetAccess;
 use crate::task::context::SourceUsage;
+use crate::task::inferred_males::get_inferred_males;
 
 /// A group has this many bitmaps: its people twice, its carriers and its covered people.
 const SETS_PER_GROUP: u64 = 4;
@@ -49,6 +50,7 @@ impl PeopleGroups {
 pub(super) async fn divide_people(
     access: &DatasetAccess,
     task: &Task,
+    query_id: u128,
     usage: &SourceUsage,
 ) -> Result<Option<PeopleGroups>, TaskError> {
     let query = &task.people;
@@ -85,6 +87,11 @@ pub(super) async fn divide_people(
     }
     groups.undecided_people = sheet.collect_people(&list_classes(Truth::Unknown));
     groups.cohorts = sheet.cohorts.clone().filter(|_| groups.sets.len() > 1 || !truths.iter().all_equal());
+    if let Some(cohorts) =
+        groups.cohorts.as_mut().filter(|_| !sheet.has_sexes && ["X", "Y"].contains(&task.contig.as_str()))
+    {
+        *cohorts = cohorts.with_inferred_males(Box::pin(get_inferred_males(access, query_id)).await?).into();
+    }
     Ok(Some(groups))
 }
 

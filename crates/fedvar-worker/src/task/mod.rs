@@ -9,6 +9,7 @@ pub(crate) mod execute;
 pub(crate) mod grid;
 mod groups;
 mod hidden_calls;
+mod inferred_males;
 pub(crate) mod list_sums;
 mod long_intervals;
 mod probe;
