@@ -276,8 +276,8 @@ def test_only_male_case_is_withheld_without_sexes_in_the_sheet(federation, sourc
                 check_withheld(result)
             else:
                 assert (result["verdict"], result["uncounted_datasets"]) == ("present", []), result
-    # The relatives are all female, and a pseudoautosomal call shows no sex.
-    assert federation.get_result(variant="chrX:5000105:A:G", people={"status": ["relative"]})["carrier_count"] == 1
+    # The last relative is no donor, and a pseudoautosomal call shows no sex.
+    assert federation.get_result(variant="chrX:5000110:A:G", people={"status": ["relative"]})["carrier_count"] == 1
     assert federation.get_result(variant="chrX:20000:A:G", people={"status": ["case"]})["carrier_count"] == 1
 
 

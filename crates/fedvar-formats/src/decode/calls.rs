@@ -167,6 +167,8 @@ impl CopyNumbers {
         genotypes: &mut Genotypes,
     ) {
         let mut candidates_by_number = BTreeMap::new();
+        // A line on which nobody is called prevents "absent" by itself.
+        let is_called_on_x = is_x && genotypes.has_called_allele();
         let is_tandem = |variant: &Variant| get_symbolic_id(&variant.alternate) == Some("DUP:TANDEM");
         let tandem_alleles = Vec::from_iter(selected.clone().filter(|entry| is_tandem(entry.0)).map(|entry| entry.1));
         for &(column, copy_number) in &self.uncalled {
@@ -190,7 +192,7 @@ impl CopyNumbers {
             } else if is_autosome || copy_number != 1 {
                 // Outside the autosomes, the normal copy number depends on the person's sex, which is unknown.
                 genotypes.evidence.extend(selected_candidates.iter().map(|&allele| (allele, column)));
-            } else if is_x {
+            } else if is_called_on_x {
                 genotypes.possible_evidence.extend(selected_candidates.iter().map(|&allele| (allele, column)));
             }
         }
