@@ -143,6 +143,7 @@ impl Genotypes {
         allele_index != 1
             && select_allele(&self.carriers, allele_index, |carrier| carrier.allele).is_empty()
             && select_allele(&self.evidence, allele_index, |entry| entry.0).is_empty()
+            && select_allele(&self.possible_evidence, allele_index, |entry| entry.0).is_empty()
     }
 
     /// For a record with one sample and a regular call, returns a code that determines [`Self::visit_calls`].
