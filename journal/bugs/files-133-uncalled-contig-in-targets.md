@@ -5,9 +5,10 @@ Alone, the dataset was refused with `no_coverage`, so another site's record deci
 
 **Cause.** A single-sample file covered all its targets, because one patient can well have no variant in a panel's gene.
 
-**Fix.** That still holds for a file, but its call set needs a record on the contig if it has 1,000 records in all, or if the contig is MT. A joint file of the same calls has always had that rule.
+**Fix.** That still holds for a file, but its call set needs a record on the contig if one of its files has 1,000 records, or if the contig is MT. A joint file of the same calls has always had that rule.
 The strata show which call sets have records, so files and both kinds of summary agree, and the rule for MT holds for the data of 0.4 at once. A gVCF is exempt, because its people are missing there.
 
+The first version counted the records of all files together. The history check refuted it: a panel of 100 patients has 1,000 records of a few common variants, and rightly none on some contigs.
 An expected number of records, from the length of the targets, would keep a large cohort's tiny target without any variant. A summary does not know the dataset's targets, and the catalog has no record counts by call set.
 
 **What remains.** One record of the call set on the contig covers it for all its files. A call set of 0.4 has the rule for the other contigs once it is registered again, from files or a new summary.

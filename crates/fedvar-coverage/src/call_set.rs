@@ -67,7 +67,7 @@ pub struct CallSet {
     /// For a caller of only deletions and duplications, the length below which it is taken to see none.
     pub min_copy_number_length: u64,
     pub has_reference_blocks: bool,
-    /// Its files have so many records that a contig without one may not have been called.
+    /// One of its files has so many records that a contig without one in any file may not have been called.
     pub has_many_records: bool,
     /// A file shows an array, imputation or a repeat genotyper.
     pub shows_listed_assay: bool,

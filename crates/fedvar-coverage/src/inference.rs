@@ -214,7 +214,7 @@ fn infer_profile(name: String, files: &[&FileFacts<'_>]) -> Result<CallSet, Call
         is_from_plink: files.iter().any(|file| file.signature.is_from_plink),
         lacks_singletons: calls.map(CallStatistics::lacks_singletons),
         has_reference_blocks: has_kind(RecordKinds::REFERENCE_BLOCK) || files.iter().all(is_empty_gvcf),
-        has_many_records: files.iter().map(|file| file.record_count).sum::<u64>() >= MIN_GAP_RECORD_COUNT,
+        has_many_records: files.iter().any(|file| file.record_count >= MIN_GAP_RECORD_COUNT),
         shows_listed_assay: has_repeat_genotyper || files.iter().any(|file| file.signature.shows_listed_assay),
         declared_assay,
         has_reference_calls: has_kind(RecordKinds::REFERENCE_CALL),

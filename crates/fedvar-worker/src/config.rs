@@ -40,7 +40,7 @@ pub struct WorkerConfig {
 }
 
 impl WorkerConfig {
-    pub fn get_cache_size(&self) -> u64 {
+    pub(crate) fn get_cache_size(&self) -> u64 {
         (self.cache_mib * f64::from(1 << 20)) as u64
     }
 

@@ -8,7 +8,6 @@ extern crate anstream;
 
 mod commands;
 mod config_file;
-mod memory;
 #[cfg(test)]
 mod option_reference;
 mod output;

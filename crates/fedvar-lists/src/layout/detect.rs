@@ -39,15 +39,20 @@ impl Layout {
         candidates.into_iter().rev().max_by_key(|(rank, _)| *rank).expect("there are delimiters").1
     }
 
-    /// Returns whether the rows look like VCF fields, and their titles say otherwise or nothing, as `start` and `Exon` do.
+    /// Returns whether the rows look like VCF fields, and their titles leave doubt, as `start` and `Exon` do.
     /// With another delimiter, each row would be one variant, and the titles would be lost.
     fn has_undecided_fields(&self) -> bool {
-        let has_fields = |row: &Row| row.cells.len() == self.titles.cells.len() && find_untitled_fields(row).is_some();
+        let rows = self.sample.iter().filter(|row| row.cells.len() == self.titles.cells.len());
+        let Some(field_roles) = rows.filter_map(find_untitled_fields).next() else { return false };
+        let title_roles = find_title_roles(&self.titles.cells);
+        let is_misplaced = |(role, expected): (&Option<Role>, &Role)| {
+            role.is_some_and(|role| role != *expected && !role.list_fields().is_empty())
+        };
         // A heading can have as many words as a row has fields.
-        let has_titles = self.delimiter != b' '
-            || count_fields(self.columns.iter().map(|column| column.role)) > 1
-            || self.columns.get(1).is_some_and(Column::may_hold_positions);
-        has_titles && self.sample.iter().any(has_fields)
+        let is_heading = self.delimiter == b' ' && count_fields(title_roles.iter().copied()) < 2;
+        let has_other_order =
+            title_roles[0] != Some(Role::Contig) || title_roles.iter().zip(field_roles).any(is_misplaced);
+        (has_other_order && !is_heading) || self.columns.get(1).is_some_and(Column::may_hold_positions)
     }
 
     /// Counts the sampled rows with a variant in the queried columns, or else in the best column without a role.

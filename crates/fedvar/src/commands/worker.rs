@@ -3,7 +3,6 @@
 use anyhow::Result;
 use fedvar_worker::{WorkerConfig, run_worker};
 
-use crate::memory::{compute_purge_threshold, limit_freed_memory};
 use crate::process::{listen_for_reload, listen_for_shutdown};
 use crate::tuning::TuningArguments;
 
@@ -17,6 +16,5 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     listen_for_reload()?;
-    limit_freed_memory(compute_purge_threshold(arguments.config.get_cache_size()))?;
     run_worker(arguments.config, arguments.tuning.build_tuning()?, listen_for_shutdown()?).await
 }
