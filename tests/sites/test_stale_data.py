@@ -222,7 +222,8 @@ def test_beacon_and_matching_name_the_stale_sites(federation):
 
 
 def test_result_of_a_probe_keeps_its_age_in_the_next_plan(federation):
-    update_site(federation, cache_ttl_s=TTL_S, max_read_duration_s=1, stale_if_error_s=3600, resident="counts")
+    """With a `cache_ttl_s` of TTL_S, this passes even if the next plan drops the probe's age."""
+    update_site(federation, cache_ttl_s=6, max_read_duration_s=1, stale_if_error_s=3600, resident="counts")
     federation.write_table("files.tsv", federation.write_vcf("lab", "P0", [format_snv(100)]))
     federation.run_command("summarize", "--manifest=files.tsv", "--output=summary")
     federation.add_dataset("--summary", "summary")

@@ -50,8 +50,8 @@ class Federation:
         latencies = {"latency_median_ms": latency_s * 1000, "latency_p99_ms": latency_s * 1000}
         assert urllib3.request("PUT", url, json=urllib3.request("GET", url).json() | latencies).status < 300
 
-    def get_counters(self):
-        return urllib3.request("GET", f"{self.control_urls['a']}/counters").json()
+    def get_counters(self, site_id="a"):
+        return urllib3.request("GET", f"{self.control_urls[site_id]}/counters").json()
 
     def get_status(self):
         return self.service.administer("GET", "/v1/status", None)

@@ -222,6 +222,7 @@ def test_repeated_registration_waits_until_the_watches_have_counted_its_withdraw
     # The first evaluation of another watch keeps the owner waiting for site b.
     members.federation.set_latency(6, "b")
     post_watch(members, {"variant": FIRST})
+    wait_until(lambda: members.federation.get_counters("b")["concurrency"])
     body = build_registration("P1 no", "P2 yes", "P3 no")
     members.service.send_request("PUT", "/v1/datasets/lab?wait=2", body, members.service.admin_token)
     members.service.send_request("PUT", "/v1/datasets/lab?wait=2", body, members.service.admin_token)

@@ -187,11 +187,13 @@ async fn start_with_long_tasks(duration_s: u64, condition: SiteCondition) -> Clu
 
 #[tokio::test(start_paused = true)]
 async fn queue_of_bulk_reads_extends_only_the_timeout_of_a_large_query() {
-    let condition = SiteCondition { is_advancing: true, is_slow: true, ..SiteCondition::default() };
-    let cluster = start_with_long_tasks(700, condition).await;
-    assert_eq!(cluster.run_query(build_request()).await["state"], "partial");
-    let id = cluster.start_query(json!({"kind": "count", "region": "chr1"})).await;
-    assert_eq!(cluster.get_document(&id, Duration::from_secs(800)).await["state"], "complete");
+    for is_slow in [false, true] {
+        let condition = SiteCondition { is_advancing: true, is_slow, ..SiteCondition::default() };
+        let cluster = start_with_long_tasks(700, condition).await;
+        assert_eq!(cluster.run_query(build_request()).await["state"], "partial");
+        let id = cluster.start_query(json!({"kind": "count", "region": "chr1"})).await;
+        assert_eq!(cluster.get_document(&id, Duration::from_secs(800)).await["state"], "complete");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -172,7 +172,7 @@ async fn site_whose_throughput_falls_with_the_load_is_slow() {
     let sample_conditions = async {
         sleep(Duration::from_secs(6)).await;
         assert!(get_condition(&storage).may_have_link_queue);
-        sleep(Duration::from_secs(8)).await;
+        sleep(Duration::from_secs(7)).await;
         assert_eq!(get_condition(&storage), SiteCondition { is_slow: true, ..SiteCondition::default() });
     };
     let offer_reads = |read_count, rate| time_reads(&reader, read_count, rate, 10_000, INTERACTIVE);
