@@ -13,7 +13,12 @@ The ALTs of one record, as in `1/2`, count together, so `RecordCopies` is now on
 | The highest dosage of each group of related calls | A later call can join two groups, so nobody's calls could be dropped before the end. The chosen sum never falls, and a person who has reached the dosage keeps no calls. |
 | Add the calls of one call set | Breakends, and files that join several callers, have one. |
 
-**Cost.** A real compound heterozygote with two overlapping structural records is inconclusive, and not counted. In a summary of 0.4, so is `1/2` of two types or of spelled alleles.
+**That fix caused a regression,** which its tester found. It left out three kinds of certainly biallelic people, without a sign beside another hit: `1/2` of spelled deletions with different starts, two deletions that are phased in trans,
+and an exon's deletion inside that of its gene. Now two nearby calls also add up if they are in trans, for which structural calls keep their phase, or if they share neither a breakpoint nor half of their bases.
+A record's hash comes from all its structural ALTs, and no longer from those that a read selects, so its rows can be in different tasks.
+
+**Cost.** A compound heterozygote with two unphased records of nearly one span is inconclusive, and not counted. In a summary of 0.4, so is a phased one, and `1/2` of two types or of spelled alleles.
+An exome's call well inside a genome's call of the same deletion counts twice, as in 0.4, because nothing tells it from a nested deletion.
 A small variant inside a deletion still adds to it, also if it is another caller's form of that deletion.
 
-**Test.** `test_calls_that_can_be_one_structural_variant_do_not_add_up`. The model of `feature_pairs` tries every chain of calls.
+**Test.** `test_calls_that_can_be_one_structural_variant_do_not_add_up` and `test_structural_calls_that_certainly_differ_add_up`. The model of `feature_pairs` tries every chain of calls.

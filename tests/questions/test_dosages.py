@@ -181,3 +181,34 @@ def test_calls_that_can_be_one_structural_variant_do_not_add_up(federation):
             assert get_verdict(federation, region=f"chr1:{start}-{start + 9000}", min_dosage=2) == "present", start
         verdicts = [get_verdict(federation, region="chr1:1-25000", min_dosage=dosage) for dosage in (3, 4, 6)]
         assert verdicts == ["present", RELATED, RELATED]
+
+
+def test_structural_calls_that_certainly_differ_add_up(federation):
+    sequence = register_gene(federation, 100_000)
+    records = format_structural_records(
+        (5000, "<DEL>", 6500, "0|1"),
+        (5200, "<DEL>", 6600, "1|0"),
+        (10_000, "<DEL>", 18_000, "0/1"),
+        (12_000, "<DEL>", 12_500, "0/1"),
+    )
+    # The two deletions of this record start on both sides of an edge of the index's bins.
+    bases = sequence[32_699:32_900]
+    records.append(format_record((32_700, bases, f"{bases[0]}{bases[61:]},{bases[:140]}"), "1/2"))
+    records += format_structural_records(
+        (45_000, "<DEL>", 46_500, "0|1"),
+        (45_200, "<DEL>", 46_600, "0|1"),
+        (50_000, "<DUP>", 58_000, "0/1"),
+        (52_000, "<INS>", None, "0/1"),
+        (60_000, "<DEL>", 68_000, "0/1"),
+        (60_050, "<DEL>", 61_000, "0/1"),
+    )
+    names = [federation.write_vcf("person", "P", records, HEADER_LINES)]
+    federation.write_table("files.tsv", *names)
+    federation.run_command("summarize", "--manifest=files.tsv", "--output=summary", "--reference=reference.fa")
+    for source in (names, ["--summary", "summary"]):
+        federation.add_dataset(*source, "--replace")
+        regions = [f"chr1:{start}-{start + 9000}" for start in (1, 9500, 30_000, 40_000, 49_500, 59_500)]
+        verdicts = [get_verdict(federation, region=region, min_dosage=2) for region in regions]
+        assert verdicts == ["present"] * 3 + [RELATED] * 3, source
+        for regions in (["chr1:32710-32720", "chr1:32880-32890"], ["chr1:10500-10600", "chr1:12100-12200"]):
+            assert get_verdict(federation, regions=regions, min_dosage=2) == "present", source

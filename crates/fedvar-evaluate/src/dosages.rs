@@ -1,7 +1,7 @@
 //! The alleles of each carrier of a region, for a count that needs a least number of them.
 //!
 //! Callers describe one structural variant with other ends, with other types or as two breakends. So of a person's
-//! structural calls, only those that are apart certainly add up (journal/bugs/calls-134-one-deletion-as-two-alleles.md).
+//! structural calls, only those that certainly differ add up (journal/bugs/calls-134-one-deletion-as-two-alleles.md).
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use fedvar_genome::matching::MAX_BREAKPOINT_DISTANCE;
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::call::Genotype;
+use crate::call::{Call, Genotype};
 use crate::key::RowKey;
 use crate::line_facts::compute_hash;
 use crate::sample_set::{Members, SampleSet};
@@ -23,19 +23,53 @@ pub(crate) struct StructuralEvent {
     contig_hash: u64,
     /// Its certain interval, with the mate of a breakend on the same contig.
     interval: Interval,
-    position: u64,
+    /// False for an insertion and for a single breakpoint, which can stand for a part of any variant around them.
+    has_extent: bool,
 }
 
 impl StructuralEvent {
     /// Returns `None` for a small variant.
     pub fn from_key(contig: &ContigKey, key: &RowKey<'_>) -> Option<Self> {
         (!TypeSet::SMALL.contains(key.classify())).then(|| {
-            let (interval, position) = (key.get_certain_interval(), key.span.start);
-            let junction = Breakend::parse(key.alternate).and_then(|breakend| breakend.infer_event(contig, position));
-            let interval = junction.map_or(interval, |(_, span)| span.enclose(interval));
-            Self { contig_hash: compute_hash([contig.as_str()]), interval, position }
+            let junction =
+                Breakend::parse(key.alternate).and_then(|breakend| breakend.infer_event(contig, key.span.start));
+            let span = junction.map_or(key.span, |(_, span)| span);
+            let interval = span.enclose(key.get_certain_interval());
+            Self { contig_hash: compute_hash([contig.as_str()]), interval, has_extent: span.base_count() > 2 }
         })
     }
+
+    /// Returns whether it ends so far before `other` starts that they are two variants.
+    fn precedes(&self, other: &Self) -> bool {
+        self.contig_hash != other.contig_hash || self.interval.end + MAX_BREAKPOINT_DISTANCE < other.interval.start
+    }
+
+    /// Returns whether two events on one contig share neither a breakpoint nor half of the longer one's bases.
+    fn differs_from(&self, other: &Self) -> bool {
+        let [left, right] = [self.interval, other.interval];
+        let is_distant = |position: u64| {
+            [right.start, right.end].iter().all(|breakpoint| breakpoint.abs_diff(position) > MAX_BREAKPOINT_DISTANCE)
+        };
+        let shared_count = left.intersect(right).map_or(0, |shared| shared.base_count());
+        self.has_extent
+            && other.has_extent
+            && is_distant(left.start)
+            && is_distant(left.end)
+            && 2 * shared_count < left.base_count().max(right.base_count())
+    }
+
+    fn enclose(self, other: Self) -> Self {
+        Self { interval: self.interval.enclose(other.interval), ..self }
+    }
+}
+
+/// The copies that a [`StructuralCall`] has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum CallSource {
+    /// The highest of all lines of a variant, with their phase set and haplotype index.
+    Row(Option<(u32, u8)>),
+    /// Those on one record with several of the person's ALTs, which a key of [`Call::list_record_copies`] identifies.
+    Record((u64, u8)),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,43 +77,42 @@ struct StructuralCall {
     person: u32,
     event: StructuralEvent,
     dosage: u32,
+    source: CallSource,
 }
 
-/// The copies of the structural ALTs of one record, as in `1/2`. They add up although they overlap.
-///
-/// The key has the person and the position, because the rows of one position are never in different parts.
-#[derive(Default)]
-pub(crate) struct RecordDosages(BTreeMap<(u32, u64, (u64, u8)), StructuralCall>);
-
-impl RecordDosages {
-    /// `copies` are a result of [`crate::Call::list_record_copies`].
-    pub fn add_carriers(&mut self, copies: Vec<((u64, u8), u8)>, event: StructuralEvent, carriers: Members<'_>) {
-        for (record, copy_count) in copies {
-            carriers.for_each(|person| {
-                let call = self.0.entry((person, event.position, record)).or_insert(StructuralCall {
-                    person,
-                    event,
-                    dosage: 0,
-                });
-                call.event.interval = call.event.interval.enclose(event.interval);
-                call.dosage += u32::from(copy_count);
-            });
+/// Returns the highest sum of the dosages of `calls` that are certainly different alleles. They are one person's, and
+/// ascend by contig and end.
+fn sum_separate_calls(calls: &[StructuralCall]) -> u32 {
+    // Each call alone, each pair of nearby calls that differ, and the ALTs of each record.
+    let (mut units, mut records) = (Vec::new(), BTreeMap::new());
+    for (index, call) in calls.iter().enumerate() {
+        match call.source {
+            CallSource::Record(key) => {
+                let unit = records.entry((call.event.contig_hash, key)).or_insert((call.event, 0));
+                *unit = (unit.0.enclose(call.event), unit.1 + call.dosage);
+            }
+            CallSource::Row(phase) => {
+                units.push((call.event, call.dosage));
+                for other in calls[..index].iter().rev().take_while(|other| !other.event.precedes(&call.event)) {
+                    let CallSource::Row(other_phase) = other.source else { continue };
+                    let is_in_trans =
+                        phase.zip(other_phase).is_some_and(|(own, other)| own.0 == other.0 && own != other);
+                    if is_in_trans || call.event.differs_from(&other.event) {
+                        units.push((call.event.enclose(other.event), call.dosage + other.dosage));
+                    }
+                }
+            }
         }
     }
-}
-
-/// Returns the highest sum of the dosages of `calls` that are apart. They are one person's, and ascend by contig and end.
-fn sum_separate_calls(calls: &[StructuralCall]) -> u32 {
-    // The result for each prefix of `calls`.
+    units.extend(records.into_values());
+    units.sort_by_key(|(event, _)| (event.contig_hash, event.interval.end));
+    // The highest sum of units that are apart, for each prefix of `units`.
     let mut sums = vec![0_u32];
-    for (index, StructuralCall { event, dosage, .. }) in calls.iter().enumerate() {
-        let earlier_count = calls[..index].partition_point(|StructuralCall { event: other, .. }| {
-            other.contig_hash != event.contig_hash
-                || other.interval.end + MAX_BREAKPOINT_DISTANCE < event.interval.start
-        });
+    for (index, (event, dosage)) in units.iter().enumerate() {
+        let earlier_count = units[..index].partition_point(|(other, _)| other.precedes(event));
         sums.push(sums[index].max(sums[earlier_count].saturating_add(*dosage)));
     }
-    sums[calls.len()]
+    sums[units.len()]
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +123,7 @@ struct PersonDosage {
     dosage: u32,
     /// As `dosage` with every structural call, if the missing allele of each call such as `./1` is the ALT too, and if lines on both haplotypes are two copies.
     max_dosage: u32,
+    is_hemizygous: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,31 +142,39 @@ impl RegionDosages {
         Self { min_dosage, ..Self::default() }
     }
 
+    /// `genotype` is that of `call` for the query's `pass_only` and the ploidy of `carriers`.
     pub(crate) fn add_carriers(
         &mut self,
-        genotype: Genotype,
-        has_both_haplotypes: bool,
+        (call, genotype, pass_only): (&Call, Genotype, bool),
         event: Option<StructuralEvent>,
         carriers: Members<'_>,
     ) {
         let allele_count = u32::from(genotype.copy_count);
         let dosage = if genotype.is_exclusive { allele_count.max(2) } else { allele_count };
-        let max_dosage = dosage + u32::from(genotype.has_unknown_zygosity() || has_both_haplotypes);
+        let max_dosage = dosage + u32::from(genotype.has_unknown_zygosity() || call.has_both_haplotypes());
         let small_dosage = if event.is_some() { 0 } else { dosage };
         carriers.for_each(|person| {
-            self.entries.push(PersonDosage { person, allele_count, dosage: small_dosage, max_dosage })
+            self.entries.push(PersonDosage {
+                person,
+                allele_count,
+                dosage: small_dosage,
+                max_dosage,
+                is_hemizygous: dosage > allele_count,
+            })
         });
         if let Some(event) = event {
-            carriers.for_each(|person| self.structural_calls.push(StructuralCall { person, event, dosage }));
+            let phase = call.get_phase().map(|phase| (phase.phase_set, phase.haplotype_index));
+            let records = call.list_record_copies(pass_only).into_iter();
+            let records = records.map(|(key, copy_count)| (CallSource::Record(key), copy_count.into()));
+            for (source, dosage) in records.chain([(CallSource::Row(phase), dosage)]) {
+                carriers
+                    .for_each(|person| self.structural_calls.push(StructuralCall { person, event, dosage, source }));
+            }
         }
         // It bounds the memory by the number of people.
         if self.count_items() > 4 * self.merged_count {
             self.merge_entries();
         }
-    }
-
-    pub(crate) fn add_records(&mut self, records: RecordDosages) {
-        self.structural_calls.extend(records.0.into_values());
     }
 
     fn count_items(&self) -> usize {
@@ -160,6 +202,7 @@ impl RegionDosages {
                 kept.allele_count = kept.allele_count.saturating_add(entry.allele_count);
                 kept.dosage = kept.dosage.saturating_add(entry.dosage);
                 kept.max_dosage = kept.max_dosage.saturating_add(entry.max_dosage);
+                kept.is_hemizygous |= entry.is_hemizygous;
             }
             entry.person == kept.person
         });
@@ -192,7 +235,7 @@ impl RegionDosages {
 
     /// Returns everybody with an allele, and those with a hemizygous call.
     pub fn list_carriers(&self) -> [SampleSet; 2] {
-        let hemizygous_entries = self.entries.iter().filter(|entry| entry.dosage > entry.allele_count);
+        let hemizygous_entries = self.entries.iter().filter(|entry| entry.is_hemizygous);
         [
             self.entries.iter().map(|entry| entry.person).collect(),
             hemizygous_entries.map(|entry| entry.person).collect(),

@@ -2,7 +2,6 @@
 
 mod possible_rows;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fedvar_evaluate::sample_set::{Members, for_each_set_bit};
@@ -324,30 +323,5 @@ impl RecordBatch {
             self.get_last_alleles(1)[0].calls = calls;
         }
         require_memory_limit(self.memory_size())
-    }
-
-    /// Finds the samples that carry several structural ALTs among the last alleles, which have
-    /// `allele_indexes` in the record of `genotypes`.
-    #[inline(never)]
-    pub fn hash_siblings(&mut self, allele_indexes: &[u16], genotypes: &mut Genotypes) {
-        let (mut alleles, mut carriers) = (BTreeMap::new(), Vec::new());
-        for (allele, &index) in self.get_last_alleles(allele_indexes.len()).iter().zip(allele_indexes) {
-            let key = RowKey::new(&allele.variant, allele.attributes);
-            alleles.extend((!TypeSet::SMALL.contains(key.classify())).then(|| (index, key.compute_hash())));
-        }
-        if alleles.len() < 2 {
-            return;
-        }
-        genotypes.visit_carriers(1, |column, dosage| carriers.push((1, column, dosage)));
-        let other_carriers = genotypes.carriers.iter().filter(|carrier| carrier.allele != 1);
-        carriers.extend(other_carriers.map(|carrier| (carrier.allele, carrier.column, carrier.dosage)));
-        let mut copies = Vec::from_iter(carriers.into_iter().filter_map(|(index, column, dosage)| {
-            Some((column, index, alleles.get(&index)?.wrapping_mul(dosage.copy_count.into())))
-        }));
-        copies.sort_unstable();
-        for copies in copies.chunk_by(|left, right| left.0 == right.0).filter(|copies| copies.len() > 1) {
-            let genotype_hash = copies.iter().fold(0, |sum, entry| entry.2.wrapping_add(sum));
-            genotypes.sibling_hashes.extend(copies.iter().map(|&(column, index, _)| (index, column, genotype_hash)));
-        }
     }
 }

@@ -8,7 +8,7 @@ use super::{Evaluator, select_blocks, visit_rows};
 use crate::answer::{GroupTotals, RegionAnswer, RegionTotals, TaskAnswer};
 use crate::block::{Block, ClassMembers, Detail, Row, Totals};
 use crate::coverage::Coverage;
-use crate::dosages::{RecordDosages, RegionDosages, StructuralEvent};
+use crate::dosages::{RegionDosages, StructuralEvent};
 use crate::key::RowKey;
 use crate::operation::{Operation, Selection};
 use crate::quality::{CallFilter, CallQuality, has_call_quality};
@@ -301,7 +301,7 @@ impl Evaluator<'_> {
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
         let (mut dosages, mut carriers) = (RegionDosages::new(self.options.min_dosage), SampleSet::default());
-        let (decoder, mut record_dosages) = (&mut SetDecoder::default(), RecordDosages::default());
+        let decoder = &mut SetDecoder::default();
         visit_rows(blocks, selection, |row| {
             if !self.options.keeps_variant(&row.key, self.sequence) {
                 return Ok(ControlFlow::Continue(()));
@@ -320,20 +320,12 @@ impl Evaluator<'_> {
                     (genotype.is_exclusive, genotype.called_count) = (false, 1);
                 }
                 if let (1.., ClassMembers::Known(people)) = (genotype.copy_count, members) {
-                    dosages.add_carriers(genotype, class.call.has_both_haplotypes(), event, people);
-                    if let Some(event) = event {
-                        record_dosages.add_carriers(
-                            class.call.list_record_copies(self.options.pass_only),
-                            event,
-                            people,
-                        );
-                    }
+                    dosages.add_carriers((&class.call, genotype, self.options.pass_only), event, people);
                 }
                 Ok(())
             })?;
             Ok(ControlFlow::Continue(()))
         })?;
-        dosages.add_records(record_dosages);
         self.distribute_carriers(&carriers, answer);
         if let Some(people) = self.unite_groups() {
             dosages.retain_people(&people);

@@ -29,7 +29,7 @@ use super::fields::{
 use super::outline::{CallOutliner, FirstBases, classify_typed_line, classify_variant, is_repeat_record};
 use super::possible_intervals::visit_possible_intervals;
 use super::possible_rows::{PendingRows, store_uncalled_reads};
-use super::quality::{CallJudge, JudgedCalls, ReadRule};
+use super::quality::{CallJudge, JudgedCalls, ReadRule, may_have_phase};
 use crate::genotypes::{CallClass, GenotypeError, Genotypes};
 use crate::records::{RecordBatch, RecordStatistics, Records, require_memory_limit};
 use crate::{FormatError, Result};
@@ -143,6 +143,8 @@ pub(super) struct RecordCollector<'a> {
     selected_alleles: Vec<u16>,
     /// The current record's changes of copy number, whether or not they are kept.
     copy_number_alleles: Vec<CopyNumberAllele>,
+    /// If the current record has several ALTs, the allele index and the hash of each structural one, kept or not.
+    structural_hashes: Vec<(u16, u64)>,
     possible_rows: PendingRows,
     /// The key of the current record, if it overlaps those intervals and is a short line with only the ALT `.` or `*`.
     key_without_variant: Option<RowKey<'static>>,
@@ -175,6 +177,7 @@ impl<'a> RecordCollector<'a> {
             record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
             selected_alleles: Vec::new(),
             copy_number_alleles: Vec::new(),
+            structural_hashes: Vec::new(),
             possible_rows: PendingRows::new(decoder.has_people),
             key_without_variant: None,
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
@@ -210,6 +213,7 @@ impl<'a> RecordCollector<'a> {
             CurrentRecord::new(Interval::new(position, position + reference.len() as u64 - 1), alternate_count);
         self.selected_alleles.clear();
         self.copy_number_alleles.clear();
+        self.structural_hashes.clear();
         self.possible_rows.clear();
         self.normalize_alleles(site, reference)?;
         let (record, statistics) = (&mut self.record, &mut self.statistics);
@@ -391,6 +395,10 @@ impl<'a> RecordCollector<'a> {
         if self.record.has_symbolic_allele {
             self.copy_number_alleles.extend(CopyNumberAllele::new(&allele.variant, fields.attributes));
         }
+        let key = RowKey::new(&allele.variant, allele.attributes);
+        if self.record.alternate_count > 1 && !TypeSet::SMALL.contains(key.classify()) {
+            self.structural_hashes.push((index as u16 + 1, key.compute_hash()));
+        }
         self.add_possible_intervals(site, &allele.variant, allele.attributes);
         self.add_variant(index, allele.variant, allele.attributes, site);
         Ok(())
@@ -549,8 +557,10 @@ impl<'a> RecordCollector<'a> {
         let is_small = |variant| TypeSet::SMALL.contains(RowKey::new(variant, Default::default()).classify());
         let has_small_calls =
             !self.record.has_symbolic_allele || alleles.iter().any(|allele| is_small(&allele.variant));
-        let judged_calls = match needs_quality && has_small_calls && !self.is_mitochondrial && self.decoder.has_people {
+        let judged_calls = match needs_quality && !self.is_mitochondrial && self.decoder.has_people {
             false => JudgedCalls::None,
+            true if !has_small_calls && may_have_phase(samples, self.genotypes) => JudgedCalls::Phases,
+            true if !has_small_calls => JudgedCalls::None,
             true if self.decoder.judges_reference_calls => JudgedCalls::All,
             true => JudgedCalls::Carriers,
         };
@@ -705,8 +715,8 @@ impl<'a> RecordCollector<'a> {
             if self.selected_alleles.len() > 1 {
                 self.merge_equal_alleles(site)?;
             }
-            if self.selected_alleles.len() > 1 {
-                self.batch.hash_siblings(&self.selected_alleles, self.genotypes);
+            if self.structural_hashes.len() > 1 && !self.selected_alleles.is_empty() {
+                self.genotypes.hash_siblings(&self.structural_hashes);
             }
             if !self.selected_alleles.is_empty() {
                 self.batch.store_calls(&self.selected_alleles, self.genotypes)?;

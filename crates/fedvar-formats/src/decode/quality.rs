@@ -68,6 +68,8 @@ pub(super) enum ReadRule {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum JudgedCalls {
     None,
+    /// No call gets a quality.
+    Phases,
     Carriers,
     All,
 }
@@ -123,6 +125,12 @@ impl CallJudge {
                 }
                 if is_carrier && judged_calls >= JudgedCalls::Carriers {
                     judge_carrier(column, (fields, numbers), trusts_phase, self.is_haploid_in_males, genotypes);
+                } else if is_carrier
+                    && judged_calls == JudgedCalls::Phases
+                    && let Some(genotype) = fields.get_value(Genotype).filter(|value| !value.is_missing())
+                    && let (alleles, true) = genotype.parse_genotype()
+                {
+                    add_phased_call(column, (fields, &alleles), trusts_phase, genotypes);
                 }
             },
         );
@@ -256,16 +264,8 @@ fn judge_carrier(
             CallQuality::Unknown => {}
             CallQuality::High => genotypes.bitmaps.insert(CallClass::HighQuality, column as usize),
         }
-        if let [Some(first), Some(second)] = *alleles
-            && is_phased
-            && first != second
-            && !is_local
-        {
-            let value = fields.get_value(PhaseSet).filter(|value| !value.is_missing());
-            let phase_set = value.and_then(|value| value.get_number(0)).map(|number| number as u32);
-            if value.map_or(trusts_phase, |_| phase_set.is_some()) {
-                genotypes.phased_calls.push(PhasedCall { column, alleles: [first, second], phase_set });
-            }
+        if is_phased && !is_local {
+            add_phased_call(column, (fields, alleles), trusts_phase, genotypes);
         }
     };
     match genotype.parse_short_diploid_call() {
@@ -273,6 +273,30 @@ fn judge_carrier(
         None => {
             let (alleles, is_phased) = genotype.parse_genotype();
             judge_alleles(&alleles, is_phased);
+        }
+    }
+}
+
+/// Returns false if no phase of the record would be used.
+pub(super) fn may_have_phase(samples: &impl SampleFields, genotypes: &Genotypes) -> bool {
+    genotypes.count_samples() <= MAX_PHASED_SAMPLE_COUNT || samples.has_key(PhaseSet)
+}
+
+/// `alleles` are those of a phased GT.
+#[inline(always)]
+fn add_phased_call(
+    column: u32,
+    (fields, alleles): (&impl SampleColumn, &[Option<u16>]),
+    trusts_phase: bool,
+    genotypes: &mut Genotypes,
+) {
+    if let [Some(first), Some(second)] = *alleles
+        && first != second
+    {
+        let value = fields.get_value(PhaseSet).filter(|value| !value.is_missing());
+        let phase_set = value.and_then(|value| value.get_number(0)).map(|number| number as u32);
+        if value.map_or(trusts_phase, |_| phase_set.is_some()) {
+            genotypes.phased_calls.push(PhasedCall { column, alleles: [first, second], phase_set });
         }
     }
 }

@@ -89,6 +89,25 @@ impl Genotypes {
         }
     }
 
+    /// Finds the samples that carry several of the record's structural ALTs. `variant_hashes` has the ascending allele
+    /// index and the hash of each, whether or not it is kept, so that the result does not depend on the decoded intervals.
+    #[cold]
+    pub fn hash_siblings(&mut self, variant_hashes: &[(u16, u64)]) {
+        let mut carriers = Vec::new();
+        self.visit_carriers(1, |column, dosage| carriers.push((1, column, dosage)));
+        let other_carriers = self.carriers.iter().filter(|carrier| carrier.allele != 1);
+        carriers.extend(other_carriers.map(|carrier| (carrier.allele, carrier.column, carrier.dosage)));
+        let mut copies = Vec::from_iter(carriers.into_iter().filter_map(|(allele, column, dosage)| {
+            let index = variant_hashes.binary_search_by_key(&allele, |entry| entry.0).ok()?;
+            Some((column, allele, variant_hashes[index].1.wrapping_mul(dosage.copy_count.into())))
+        }));
+        copies.sort_unstable();
+        for copies in copies.chunk_by(|left, right| left.0 == right.0).filter(|copies| copies.len() > 1) {
+            let genotype_hash = copies.iter().fold(0, |sum, entry| entry.2.wrapping_add(sum));
+            self.sibling_hashes.extend(copies.iter().map(|&(column, allele, _)| (allele, column, genotype_hash)));
+        }
+    }
+
     /// Removes every call of genotypes that were just reset.
     pub fn clear_calls(&mut self) {
         (0..self.sample_count).for_each(|column| self.bitmaps.insert(CallClass::Uncalled, column));

@@ -70,7 +70,7 @@ impl Default for Partitioner {
 pub(crate) struct LineAllele {
     /// Its index in GT.
     pub index: u16,
-    /// Quality and phase apply only to small variants, and to lines without a variant.
+    /// Quality applies only to small variants, and to lines without a variant.
     pub is_annotated: bool,
 }
 
@@ -206,7 +206,7 @@ impl Genotypes {
         let haploid_qualities = self.haploid_qualities.iter().take_while(|_| allele.is_annotated);
         edits.extend(haploid_qualities.map(|&(column, quality)| (column, CallEdit::HaploidQuality(quality))));
         edits.extend(self.ploidy_facts.iter().map(|&(column, fact)| (column, CallEdit::PloidyFact(fact))));
-        for &PhasedCall { column, alleles, phase_set } in self.phased_calls.iter().take_while(|_| allele.is_annotated) {
+        for &PhasedCall { column, alleles, phase_set } in &self.phased_calls {
             let haplotype_index = (0..2).find(|&index| alleles[usize::from(index)] == allele.index);
             edits.extend(
                 haplotype_index.map(|haplotype_index| (column, CallEdit::Phase { haplotype_index, phase_set })),
@@ -243,6 +243,8 @@ impl Genotypes {
                         let Genotype { copy_count, called_count, .. } = genotype;
                         fact = Some(LineFact::RecordCopies { genotype_hash, copy_count, called_count });
                     }
+                    // A call has one fact, and that of a structural ALT matters more.
+                    CallEdit::Phase { .. } if fact.is_some() && !allele.is_annotated => {}
                     CallEdit::Phase { haplotype_index, phase_set } if genotype.copy_count == 1 => {
                         (genotype.haplotype_index, fact) = (Some(haplotype_index), phase_set.map(LineFact::PhaseSet));
                     }

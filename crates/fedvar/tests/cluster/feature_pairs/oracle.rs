@@ -9,6 +9,7 @@ use fedvar_evaluate::VariantCounts;
 use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail::{self, Count, Exists, Records};
+use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::composites::{RegionConditions, exhausts_search, has_region_composite, has_variant_composite};
@@ -75,6 +76,16 @@ fn matches_query(query: &Variant, variant: &Variant) -> bool {
     let is_subtype = variant.alternate.starts_with(&query.alternate.replace('>', ":"));
     (variant.position, &variant.reference) == (query.position, &query.reference)
         && (variant.alternate == query.alternate || is_structural(query) && is_subtype)
+}
+
+/// Yields the span and the dosage of each two structural `calls` that have neither near ends nor a reciprocal overlap.
+fn list_different_pairs(calls: &[(Interval, i32)]) -> impl Iterator<Item = (Interval, i32)> {
+    calls.iter().array_combinations().filter_map(|[&(left, left_dosage), &(right, right_dosage)]| {
+        let mut ends = itertools::iproduct!([left.start, left.end], [right.start, right.end]);
+        let is_different = ends.all(|(first, second)| first.abs_diff(second) > 100)
+            && 2 * left.intersect(right)?.base_count() < left.base_count().max(right.base_count());
+        is_different.then(|| (left.enclose(right), left_dosage + right_dosage))
+    })
 }
 
 /// Returns the highest dosage of up to `max_count` structural `calls` that are over 100 bases from each other.
@@ -742,7 +753,7 @@ impl<'a> Oracle<'a> {
         // The copies, the dosage, and the dosage with the missing alleles.
         let sum_dosages = |cohort_index: usize, person_index: usize| {
             let (cohort, [mut copy_count, mut dosage, mut max_dosage]) = (&self.cohorts[cohort_index], [0; 3]);
-            let mut calls = cohort.list_record_copies(cohort.people[person_index], &kept_variants);
+            let mut calls = Vec::new();
             for (variant, lookups) in kept_variants.iter().zip(&kept_lookups) {
                 let counts = lookups[cohort_index].person_counts[person_index];
                 let is_open = lookups[cohort_index].open_dosage_indexes.contains(&person_index);
@@ -754,7 +765,9 @@ impl<'a> Oracle<'a> {
                 copy_count += counts.allele_count;
                 max_dosage += if is_open { 2 } else { own_dosage + counts.unknown_zygosity_carrier_count };
             }
-            [copy_count, dosage + sum_distant_calls(&calls, min_dosage), max_dosage]
+            let records = cohort.list_record_copies(cohort.people[person_index], &kept_variants);
+            let units = Vec::from_iter(list_different_pairs(&calls).chain(records).chain(calls.clone()).unique());
+            [copy_count, dosage + sum_distant_calls(&units, min_dosage), max_dosage]
         };
         let list_dosages = || {
             let cohorts = self.cohorts.iter().enumerate();
