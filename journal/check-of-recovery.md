@@ -27,8 +27,7 @@ That makes 84 cases. A refusal must name its cause, and the restore of A's direc
 | Before [the filler](write-ahead-log-damage.md#filler) | | A zeroed last sector in both logs; only that pair was run |
 | With it | 74 | 10, each with a copy at B and the third voter down |
 | With [ledger-115](bugs/ledger-115-older-disk-beside-a-lost-one.md) | 79 | 5, each with the third voter down from the instant of the copy, and A's stores damaged or gone |
-
-Those five give 503 if the third voter runs for 3 s after the copy. With an emptied A they have no fix, and the others differ only if A's record of its position is intact.
+| With [ledger-117](bugs/ledger-117-evidence-of-an-older-disk.md) | 83 | 1, for the registration alone: A is emptied, and B was copied while it ran. That has no fix. |
 
 ## Earlier releases
 

@@ -376,6 +376,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [ledger-114-own-clock-while-catching-up](ledger-114-own-clock-while-catching-up.md): One wrong clock set the time of a coordinator that caught up
 - [ledger-115-older-disk-beside-a-lost-one](ledger-115-older-disk-beside-a-lost-one.md): An older disk beside a lost one gave 404, although the survivors could have known
 - [ledger-116-damage-during-the-creation](ledger-116-damage-during-the-creation.md): Damage to the creator's log stopped a cluster that had never run
+- [ledger-117-evidence-of-an-older-disk](ledger-117-evidence-of-an-older-disk.md): A lost disk beside an older copy still gave 404
 - [ledger-118-refusal-without-a-cause](ledger-118-refusal-without-a-cause.md): Two of three coordinators gave 503 without its cause
 - [ledger-119-read-in-a-past-audit-period](ledger-119-read-in-a-past-audit-period.md): A waiting query read a site, and was in none of its audit periods
 - [limits-101-unreserved-plans](limits-101-unreserved-plans.md): limits-101 and limits-102: plans without a reservation exhausted a coordinator's memory

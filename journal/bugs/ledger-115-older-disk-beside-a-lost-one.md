@@ -21,7 +21,7 @@ B's vote reveals the copy only if B has led since.
 | Also refuse if *no* disk is lost | Rejected. Directories that were copied one at a time could then not be restored together. |
 
 **What remains.** If the third voter has been down since the copy was taken, and A keeps nothing, the disks equal those of a cluster in which B and the third crashed at that moment and A was emptied.
-That cluster has lost nothing and must serve. A write in the last second before A's power loss can also be missing from its record.
+That cluster has lost nothing and must serve. A write in the last second before A's power loss can also be missing from its record. [ledger-117](ledger-117-evidence-of-an-older-disk.md) narrows this.
 
 **Cost.** One lost disk beside an older copy now gives 503 even if the third voter happens to have every write, as two lost disks do. A write of the log has up to 300 bytes more.
 

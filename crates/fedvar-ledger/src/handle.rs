@@ -113,6 +113,7 @@ impl Ledger {
             migration::queries::add_routes,
             membership::add_routes,
             crate::divergence::add_routes,
+            crate::restart_record::add_routes,
         ]
         .iter()
         .fold(router, |router, add_routes| add_routes(router, node))

@@ -32,6 +32,7 @@ mod raft;
 mod records;
 mod recovery;
 mod repair;
+mod restart_record;
 mod restore;
 mod space;
 mod state;

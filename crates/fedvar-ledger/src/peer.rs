@@ -139,6 +139,9 @@ pub struct PeerStatus {
     pub durable_log_id: Option<LogId>,
     /// The last `durable_log_id` of each other voter.
     pub peer_log_ids: BTreeMap<String, LogId>,
+    /// The highest bound with which each voter, and this node, has restarted.
+    #[serde(default)]
+    pub restart_log_ids: BTreeMap<String, LogId>,
     pub membership: StoredMembership,
 }
 
@@ -246,6 +249,7 @@ impl Node {
             applied_log_id,
             durable_log_id: applied_log_id.filter(|log_id| stores.log.is_flushed(*log_id)),
             peer_log_ids: stores.list_peer_log_ids(),
+            restart_log_ids: stores.list_restart_log_ids(),
             membership,
         })
     }

@@ -29,6 +29,7 @@ use crate::raft::{
 };
 use crate::repair::local::Loss;
 use crate::repair::salvage::rebuild_log;
+use crate::restart_record::record_restart;
 use crate::stores::{ADDRESS_KEY, Stores};
 use crate::{LedgerError, LedgerResult};
 
@@ -137,10 +138,25 @@ impl Survey {
         log_ids.any(|log_id| Some(log_id.leader_id.node_id) == node_id && Some(log_id.leader_id) > last_candidacy)
     }
 
-    /// Returns whether another node has seen a later durable entry at the node of `status`.
+    /// Returns whether another node has seen a later durable entry or a later restart at the node of `status`.
     fn has_gone_back(&self, status: &PeerStatus) -> bool {
-        let others = self.statuses.values().filter(|other| other.cluster_id == status.cluster_id);
-        others.filter_map(|other| other.peer_log_ids.get(&status.address).copied()).max() > status.last_log_id
+        let get_restart_log_id = |witness: &PeerStatus| witness.restart_log_ids.get(&status.address).copied();
+        let has_seen_more = |witness: &PeerStatus| {
+            let restart_log_id = get_restart_log_id(witness);
+            witness.peer_log_ids.get(&status.address).copied() > status.last_log_id
+                || restart_log_id > get_restart_log_id(status) && restart_log_id >= status.last_log_id
+        };
+        self.statuses.values().filter(|other| other.cluster_id == status.cluster_id).any(has_seen_more)
+    }
+
+    /// Records the restart of `node` at `point`, unless it has a loss, or that would replace the evidence of one.
+    async fn record_restart(&self, node: &Node, stores: &Stores, point: &RestartPoint) -> LedgerResult<()> {
+        let voters = list_voter_addresses(&point.membership);
+        let is_intact = |status: &PeerStatus| status.loss.is_none() && !self.has_gone_back(status);
+        let is_required = voters.contains(&node.address) && self.statuses.get(&node.address).is_some_and(is_intact);
+        let Some(log_id) = point.log_id.filter(|log_id| is_required && log_id.index > 0) else { return Ok(()) };
+        let answering_voters = Vec::from_iter(voters.iter().filter(|address| self.statuses.contains_key(*address)));
+        record_restart(node, stores, point.cluster_id, log_id, &answering_voters).await
     }
 
     /// Fails if a majority may have acknowledged an entry after `log_id`, the last one that is left.
@@ -336,6 +352,7 @@ pub async fn find_restart_point(node: &Arc<Node>, stores: &Stores) -> LedgerResu
             survey.check_founders(node, &point.membership)?;
         }
     }
+    survey.record_restart(node, stores, &point).await?;
     stores.log.write_batch(vec![create_metadata_write(ADDRESS_KEY, &node.address)]).await?;
     Ok((Identity { cluster_id: point.cluster_id, node_id }, point))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use openraft::storage::RaftLogStorage;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -38,6 +38,9 @@ struct PeerProgress {
     cluster_id: Option<u64>,
     /// By address, a committed entry that was durable there.
     log_ids: BTreeMap<String, LogId>,
+    /// By address, and for this node too, the highest bound of a restart. That disk has it, or a log beyond it.
+    #[serde(default)]
+    restart_log_ids: BTreeMap<String, LogId>,
 }
 
 pub struct Stores {
@@ -146,23 +149,39 @@ impl Stores {
         Ok(read_progress(&*self.get_state_store())?.0 < purged_log_id)
     }
 
-    pub fn list_peer_log_ids(&self) -> BTreeMap<String, LogId> {
-        let cluster_id = self.get_cluster_id();
-        let progress = self.peer_progress.lock();
-        if progress.cluster_id == cluster_id { progress.log_ids.clone() } else { BTreeMap::new() }
-    }
-
-    /// Records that `address` has `log_id` for good, if it is one of `voters`, and forgets the former voters.
-    pub fn record_peer_log_id(&self, address: &str, log_id: LogId, voters: &BTreeSet<String>) {
+    fn lock_peer_progress(&self) -> MutexGuard<'_, PeerProgress> {
         let cluster_id = self.get_cluster_id();
         let mut progress = self.peer_progress.lock();
         if progress.cluster_id != cluster_id {
             *progress = PeerProgress { cluster_id, ..Default::default() };
         }
+        progress
+    }
+
+    pub fn list_peer_log_ids(&self) -> BTreeMap<String, LogId> {
+        self.lock_peer_progress().log_ids.clone()
+    }
+
+    pub fn list_restart_log_ids(&self) -> BTreeMap<String, LogId> {
+        self.lock_peer_progress().restart_log_ids.clone()
+    }
+
+    /// Records that `address` has `log_id` for good, if it is one of `voters`, and forgets the former voters.
+    pub fn record_peer_log_id(&self, address: &str, log_id: LogId, voters: &BTreeSet<String>) {
+        let mut progress = self.lock_peer_progress();
         if voters.contains(address) && progress.log_ids.insert(address.into(), log_id) != Some(log_id) {
             progress.log_ids.retain(|address, _| voters.contains(address));
+            progress.restart_log_ids.retain(|address, _| voters.contains(address));
             self.log.defer_metadata_write(PEER_PROGRESS_KEY, &*progress);
         }
+    }
+
+    /// Records, with the next write of the log, that `address` has restarted with the bound `log_id`.
+    pub fn record_restart(&self, address: &str, log_id: LogId) {
+        let mut progress = self.lock_peer_progress();
+        let stored_log_id = progress.restart_log_ids.entry(address.into()).or_insert(log_id);
+        *stored_log_id = log_id.max(*stored_log_id);
+        self.log.defer_metadata_write(PEER_PROGRESS_KEY, &*progress);
     }
 
     pub fn get_loss(&self) -> Option<Loss> {

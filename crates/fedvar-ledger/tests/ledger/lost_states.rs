@@ -146,6 +146,32 @@ async fn emptied_disk_beside_a_copy_that_the_third_voter_has_seen_advance_is_ref
     }
 }
 
+/// The third voter stops as soon as the copied one runs Raft again, so it never sees that one ready.
+#[tokio::test(start_paused = true)]
+async fn emptied_disk_beside_a_copy_of_a_stopped_voter_is_refused() {
+    for (rotation, delay_ms) in (0..3).flat_map(|rotation| [0, 100, 400].map(|delay_ms| (rotation, delay_ms))) {
+        let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+        let mut roles = list_roles(&cluster).await;
+        roles.rotate_left(rotation);
+        let [emptied_index, older_index, third_index] = roles;
+        cluster.stop_node(older_index).await;
+        let older_disk = cluster.copy_disk(older_index);
+        cluster.start_node(older_index).await;
+        while cluster[older_index].get_cluster_id().is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.stop_node(third_index).await;
+        add_site(&cluster[older_index], "last").await;
+        cluster.stop_all().await;
+        cluster.disks.remove(&emptied_index);
+        let newest_disk = cluster.disks.insert(older_index, older_disk).unwrap();
+        assert_node_refuses(&mut cluster, third_index, &format!("rotation {rotation}, {delay_ms} ms")).await;
+        cluster.disks.insert(older_index, newest_disk);
+        assert_site_is_served(cluster, "last").await;
+    }
+}
+
 /// The third voter has been down since before the copy, so only the damaged one knows of the write.
 #[tokio::test(start_paused = true)]
 async fn lost_stores_beside_an_older_disk_are_refused_after_a_power_loss() {
