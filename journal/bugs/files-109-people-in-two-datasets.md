@@ -52,6 +52,8 @@ A tester restored a backup, and added a dataset with the `sample_prefix` of a re
 The refusal names the dataset to register again, which adds nobody and is therefore accepted. My first version also refused a new release of the same people, which `test_backup_restores_its_watch` showed:
 after a restore, everybody looks added. The names of the replaced dataset are now read too. Every shard is tried, and a list of samples whose files have all changed needs no comparison, because no query counts it, unless a file has a summary.
 
+A tester then had two datasets of 0.4 whose joint files were both replaced, and each waited for the other. Such a dataset now counts as compared whether or not it had a prefix.
+
 With `allow_shared_names` the addition passes. The restored dataset's next registration then compares all its people, and is refused for a shared one.
 
 **Cost.** One more registration for each such dataset after a restore. The changelog has that step.

@@ -52,3 +52,26 @@ The only faster answer omits the site, although it answers and its permits keep 
 ## The killed worker at full size
 
 [Later runs](../overload-of-cores.md#the-other-requirements-of-the-limits) on `full` reproduced a p99 above 1 s: for one second at 3,600 queries/s, and for eight at 4,800, where one site's limit also refused 1,272. It is not fixed.
+
+**The cause of the busy responses is the stalling site's cap.** 2% of its reads hold a permit for 8 s, so a read there costs five times the permit time of any other site's, and its permits
+[allow about 10,900 queries a second](../hot-blocks.md) with warm caches and no scans. The kill comes 2 s into a wave of scans. It puts a third of the permits into quarantine, and a third of the cached data must be read again.
+
+A tenth of that load shows it: `full` with 4 sites at a tenth of the genome, 3 workers, 480 queries a second, 20 scans and a cap of 30 at the stalling site. Each is one run, at a load average of 140.
+
+| Run | Busy, of 21,516 | p99 after the kill |
+| --- | --- | --- |
+| A kill, and 300 MiB of caches | 919, of which 629 after it | Infinite until the end, 13 s later |
+| No kill | 26 | 1 to 4 s, or infinite |
+| A kill, and no stalls | 0 | At most 0.6 s |
+| A kill, and all data resident | 0 | 1 to 2.6 s for 10 s |
+| The same without stalls | 0 | 1.1 to 2.5 s for 4 s, then 0.3 s |
+
+No answer was partial, and no read above a cap. In the last two runs the survivors load the lost worker's resident data, which is the likely cause of their p99.
+
+| Option | Verdict |
+| --- | --- |
+| Reuse the killed worker's permits sooner | Its stalled reads can still run at the site. The cap is unconditional. |
+| Assign the spare tenth during a quarantine | A sixth more permits, and none for a successor if a second reader fails within 73 s. |
+| More readers for each site | The lost share falls from a third to a quarter with four, and each site's connections and cached indexes grow by a third. Not tried. |
+
+So it is not fixed. A site that needs more than two thirds of its permits refuses the excess for one quarantine. A small, true `max_read_duration_s` shortens that.

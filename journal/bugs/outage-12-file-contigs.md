@@ -35,3 +35,18 @@ A gVCF kept the surveys of only its 128 largest contigs, a worker bounded the co
 the coordinator then peaked at 2,185 MiB, and a worker with a cache of 64 MiB at 1,671 MiB, where 1,088 is documented. With 290 files they took 897 and 991 MiB.
 The attempt was undone: a worker's loaded definition alone takes about 450 bytes for each pair. Equal entries would have to be shared in the catalog's
 encoding and at the workers, and real gVCFs differ in each contig's compressed size. That was not tried, so the limit is still open.
+
+## The memory grew while no test measured it
+
+The expected failure that asked for 512 KiB a file was deleted when the limit came. A new test showed that the memory has more than doubled since:
+
+| Release | Peak at the coordinator with 100 such gVCFs |
+| --- | --- |
+| 0.3 | 506 MiB |
+| 0.4 | 1,018 MiB |
+| 0.5 | 1,225 MiB, and 3,009 MiB at the limit of 297 in the dev profile |
+
+The likely cause is that each contig's survey has more fields, and is stored with their names. About 60% of the peak is there before the commit begins, so no single copy explains it. It was not reduced.
+Lowering the limit would refuse datasets that 0.4 accepts. The sizing page had no figure, and now has this one.
+
+**Test.** `test_memory_of_files_with_many_contigs` allows 5 KiB for each pair, where 40 files take 3.7 to 3.9. It guards the documented figure, and is far from the former 0.15 KiB.

@@ -89,6 +89,21 @@ def test_new_release_of_the_same_people_is_accepted_beside_unknown_names_of_a_re
         assert restored.is_refused("--manifest", "exomes.tsv", dataset_id="exomes")
 
 
+def test_restored_datasets_whose_files_are_all_replaced_do_not_wait_for_each_other(federation):
+    for name in ("exomes", "genomes"):
+        federation.write_table(f"{name}.tsv", "path sample_prefix", f"{write_cohort(federation, name, [name])} x_")
+        federation.add_dataset("--manifest", f"{name}.tsv", dataset_id=name)
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        for name in ("exomes", "genomes"):
+            write_cohort(federation, name, [name, "LAB-20391"])
+        restored.add_dataset("--manifest", "exomes.tsv", dataset_id="exomes")
+        assert restored.is_refused("--manifest", "genomes.tsv", dataset_id="genomes")
+        write_cohort(federation, "genomes", ["genomes", "LAB-20392"])
+        restored.add_dataset("--manifest", "genomes.tsv", dataset_id="genomes")
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 4
+
+
 def test_changed_shard_hides_no_name_of_a_restored_dataset(federation):
     shards = [federation.write_vcf(f"part{index}", "LAB-20391", [format_snv(100 + index, "0/1")]) for index in (0, 1)]
     federation.add_dataset(*shards, dataset_id="exomes")

@@ -1,6 +1,6 @@
 //! Bounds the file contigs, which are the pairs of a file and a contig on which it has a record.
 //!
-//! Each takes about 300 bytes in the catalog, and 1 KiB during its dataset's validation.
+//! Each takes about 300 bytes in the catalog, and 3 KiB during its dataset's registration.
 
 use std::sync::Arc;
 

@@ -80,7 +80,8 @@ impl<'a> NameReader<'a> {
             let numbering = &self.files.sample_numberings[&file.sample_list_digest];
             let columns = (0..file.sample_count).zip(names);
             let columns = columns.filter(|(column, _)| self.is_counted(numbering.get_person(*column).0));
-            return Ok(CountedNames { names: columns.map(|(_, name)| name).collect(), is_complete: true });
+            let is_complete = self.record.has_only_header_names;
+            return Ok(CountedNames { names: columns.map(|(_, name)| name).collect(), is_complete });
         }
         // No query counts the people of a changed file, unless it reads that file's summary.
         let is_complete = file_indexes.iter().all(|&index| self.files.files[index].summary.is_none());
@@ -98,8 +99,8 @@ impl<'a> NameReader<'a> {
         }
         let reads = Vec::from_iter(self.group_headers().into_iter().map(|indexes| self.read_header(readers, indexes)));
         let lists: Vec<_> = stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await?;
-        let has_header_names = self.record.has_only_header_names || self.files.summary.is_some();
-        let is_complete = has_header_names && lists.iter().all(|list| list.is_complete);
+        let has_person = self.files.files.iter().any(|file| file.has_people() && file.is_one_person);
+        let is_complete = !has_person && lists.iter().all(|list| list.is_complete);
         let pseudonyms: HashSet<_> = self.record.people.iter().collect();
         let is_known =
             |name: &NameHash| pseudonyms.is_empty() || pseudonyms.contains(&self.record.create_pseudonym(name));
