@@ -9,7 +9,7 @@ Alone, the dataset was refused with `no_coverage`, so another site's record deci
 The strata show which call sets have records, so files and both kinds of summary agree, and the rule for MT holds for the data of 0.4 at once. A gVCF is exempt, because its people are missing there.
 
 The first version counted the records of all files together. The history check refuted it: a panel of 100 patients has 1,000 records of a few common variants, and rightly none on some contigs.
-An expected number of records, from the length of the targets, would keep a large cohort's tiny target without any variant. A summary does not know the dataset's targets, and the catalog has no record counts by call set.
+A tester then showed that an invariant target of 100 bases left a denominator, so that another site's rare variant became too common and "absent". The rule therefore needs 10 kb of targets on the contig.
 
 **What remains.** One record of the call set on the contig covers it for all its files. A call set of 0.4 has the rule for the other contigs once it is registered again, from files or a new summary.
 

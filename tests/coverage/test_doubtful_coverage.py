@@ -259,9 +259,12 @@ def test_caller_of_mobile_elements_covers_only_insertions(federation):
     check_verdicts(federation, names, {"chr1:5000-9000": "inconclusive"}, filter={"variant_types": ["BND"]})
 
 
-@pytest.mark.parametrize(("record_count", "expected"), [(999, "absent"), (1000, "inconclusive")])
-def test_targets_of_a_large_call_set_need_a_record_on_their_contig(federation, record_count, expected):
-    federation.write_table("kit.bed", "chr1 0 100000", "chr2 0 100000", "chrM 0 16569")
+@pytest.mark.parametrize(
+    ("record_count", "base_count", "expected"),
+    [(999, 10_000, "absent"), (1000, 9999, "absent"), (1000, 10_000, "inconclusive")],
+)
+def test_targets_of_a_large_call_set_need_a_record_on_their_contig(federation, record_count, base_count, expected):
+    federation.write_table("kit.bed", "chr1 0 100000", f"chr2 0 {base_count}", "chrM 0 16569")
     records = [format_snv(10 * index + 10) for index in range(record_count)]
     names = [federation.write_vcf(name, name, records, ["##source=first"]) for name in "AB"]
     # Another pipeline has called those contigs, for other loci.

@@ -15,6 +15,8 @@ use crate::prefetch::prefetch_item;
 use crate::strata::{FileProfile, Strata};
 
 const MAX_PREFETCHED_LIST_COUNT: usize = 4;
+/// Fewer target bases on a contig can have no variant by chance.
+const MIN_VARIABLE_BASE_COUNT: u64 = 10_000;
 
 /// How much of a target a dataset covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,8 +49,8 @@ pub struct Declarations<'a> {
 }
 
 impl Declarations<'_> {
-    /// Returns the call sets without a record on the contig of `strata` that may not have called it, whatever their
-    /// targets say. Many kits have the mitochondrion, which needs its own caller. A gVCF shows by itself what it lacks.
+    /// Returns the call sets without a record on the contig of `strata` that may not have called it.
+    /// Many kits have the mitochondrion, which needs its own caller. A gVCF shows by itself what it lacks.
     fn list_uncalled_call_sets(&self, strata: &Strata) -> Vec<CallSetId> {
         let has_records = |call_set: &CallSet| {
             let profiles = (0..strata.person_counts().len() as u32).flat_map(|stratum| strata.get_profiles(stratum));
@@ -168,8 +170,12 @@ impl ContigCoverage {
         let mut resolve_profile = |stratum: Option<u32>, profile_index, profile: &FileProfile, shared_types| {
             let gaps = strata.gaps.get_list(stratum, profile_index);
             let has_targets = profile.targets.is_some() || declarations.targets.is_some();
+            let is_uncalled = profile.call_set.is_some_and(|id| uncalled_call_sets.contains(&id)) && {
+                let targets = profile.targets.map(|digest| get_file_targets(&digest)).or(declarations.targets);
+                targets.into_iter().flatten().map(|target| target.base_count()).sum::<u64>() >= MIN_VARIABLE_BASE_COUNT
+            };
             let find_list = |gaps: Vec<Interval>| match (profile.targets, &*gaps) {
-                _ if profile.call_set.is_some_and(|id| uncalled_call_sets.contains(&id)) => 0,
+                _ if is_uncalled => 0,
                 (None, []) => u32::from(profile.has_records || has_targets),
                 (digest, _) => *list_indexes.entry((digest, gaps)).or_insert_with_key(|(_, gaps)| {
                     let intervals = digest.map_or(&*interval_lists[1], |digest| get_file_targets(&digest));
