@@ -7,7 +7,7 @@ The development machine is shared, with a load average above 70, so it cannot an
 1. Where does the CPU time go at seven times what two cores carry, and what does one refusal cost? One machine with 8 cores answers it: two for the service, and six for the sites and the load driver.
 2. Do the benchmark's rows for a killed node and for `power-loss` hold at full size? They are defined on 32 cores, so they need one such machine.
 3. Do a coordinator with ten times the testers' users, and a worker under many annotations, stay within their sizing? Those runs need up to 32 cores and 50 GiB, so they use that machine too.
-4. Where does an admitted query wait in a surge on 2 and 4 cores, and can another admission keep both 80% of the rate and a p99 of 200 ms? One machine with 8 cores answers it, and also the loads of 1.2, 3 and 10 times a link and a cap.
+4. Where does an admitted query wait in a surge on 2 and 4 cores, and can another admission keep both 80% of the rate and a p99 of 200 ms? One machine with 8 cores answers it, and also the loads of 1.2, 3 and 10 times a link and a cap. Its speed varied by 30% between runs, so the options are compared at the same time, on one machine with 32 cores.
 
 ## Where the CPU time goes
 
