@@ -29,9 +29,67 @@ A refusal costs 45 to 60 µs, half of it in the kernel, and a query 2 to 3 ms. A
 
 | Option | Outcome |
 | --- | --- |
-| Refusing before the router, after the token and the idempotency key | Built, and not adopted. A refusal fell from 50 to 44 µs at 8,500 a second, and from 43 to 31 µs at 24,000. At 8,500, two seeds gave 579 and 580 complete answers a second, against 528 and 611 without it. At 24,000 it gave 477 against 374. |
+| Refusing before the router, after the token and the idempotency key | Not adopted at first, and [adopted later](#comparisons-at-the-same-time). A refusal fell from 50 to 44 µs at 8,500 a second, and from 43 to 31 µs at 24,000. At 8,500, two seeds gave 579 and 580 complete answers a second, against 528 and 611 without it. At 24,000 it gave 477 against 374. |
 | A least window of 16, 8 or 4 in place of 32 | The p99 of admitted cached queries was 880, 723 and 794 ms, against 912 ms. Complete answers were 417, 465 and 382 a second, against 472. Not adopted. |
 | A smaller initial window, which the expected failure of outage-22 needs | Not built. A cold start on 300 sites needs the large one. |
+
+## Comparisons at the same time
+
+One run after another could not show a gain of 10%: the same load gave 229 to 379 complete answers a second on one machine. So four clusters ran at once on 32 virtual AMD EPYC cores, each with two cores for the service
+and six for its sites and driver, and they changed cores in each round. The build was `46fbab78` with switches, the load `--scenario surge --rate 250 --duration-s 36`, and each round had its own seed.
+
+| Round | Steal of 32 cores | 750 offered a second | 6,000 | 6,000 with the early refusal | Its share of the first |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 14 s | 584 | 470 | 515 | 88% |
+| 2 | 17 s | 556 | 402 | 514 | 92% |
+| 3 | 10 s | 611 | 402 | 471 | 77% |
+| 4 | 28 s | 610 | 452 | 457 | 75% |
+| 5 | 12 s | 513 | 486 | 488 | 95% |
+| 6 | 86 s | 490 | 373 | 412 | 84% |
+| 7 | 43 s | 512 | 366 | 443 | 87% |
+| 8 | 64 s | 542 | 340 | 356 | 66% |
+| 9 | 13 s | 668 | 493 | 545 | 82% |
+| Mean | | 565 | 420, or 74% | 467 | **83%** |
+
+The early refusal was ahead in all nine rounds, by 11% on average, so it is adopted. **The mean meets 80% at 10.6 times the capacity, and three of nine rounds do not.** At 1,750 a second, rounds 6 to 9 kept 98%.
+No answer was partial, and no query that was sent more than 1 s after the load's end was refused. Only the engine's part of the early refusal has a test; the HTTP part ran in these benchmarks.
+
+It costs a second path to a 429, for submissions of at most 4 KiB with a stored token. In an overload, such a request gets 429 even if its body is invalid.
+
+### Where an admitted query waits
+
+A timer for each phase, on 8 cores at 2,100 offered a second. That build had no link-time optimization, and carried 310 a second.
+
+| Mean in ms | Window | Probes | Audit record | Tasks | Commit |
+| --- | --- | --- | --- | --- | --- |
+| A cached `exists` | 20 | 81 | 1 | 2 | 191 |
+| Its slowest 3% | 27 | 509 | 6 | 13 | 430 |
+| A region's count that reads | 23 | 0 | 210 | 421 | 183 |
+
+The wait is in no queue of admission. A commit passes two synced appends in turn, and each step waits for a thread. Three windows of at least 32 keep those waits at 8 to 16 ms.
+The earlier smaller least windows probably changed nothing because the target of 8 ms kept the window above them.
+
+| Option | Outcome |
+| --- | --- |
+| A target of 2 ms, and a least and initial window of 8 | The p99 of cached queries fell from 1,230 and 1,454 ms to 336 ms, at the same rate, in that slow build. |
+| 1 ms, a least window of 4 and an initial one of 8 | 184, 272 and 291 ms at three loads. Not adopted: other processes cause 1 ms too, and a window of 4 would then keep a small machine overloaded after the surge. |
+| While queries wait, a target that falls with the window, down to the completion rate times the usual latency, as in TCP Vegas | In rounds 1 to 5, with the early refusal: the median fell from about 210 to 27 to 103 ms, and the p99 from about 750 to 410 to 580 ms. Complete answers fell from 489 to 403 a second. Not adopted: it misses both targets. |
+
+So on two shared cores, a p99 of 200 ms and 80% of the rate exclude each other in every design that was tried. A commit with fewer steps would be next.
+
+## A link and a cap
+
+Variant counts of one site with `cache_ttl_s` 0, from 1,000 users at three coordinators, for 30 s at each rate and then 15 s at half of the capacity. `843ab3d1`, on 8 cores. The links ran together with a third cluster, with 50 s of steal; the cap ran alone, with 26 s.
+
+| Complete a second, at this times the capacity | 0.8 | 1 | 1.2 | 3 | 10 | Last busy response after the load |
+| --- | --- | --- | --- | --- | --- | --- |
+| A shared link of 50 Mbit/s | 70 | 81 | 80 | 81 | 84 | 1.3 s |
+| A first-in, first-out one | 70 | 84 | 84 | 84 | 87 | 0.5 s |
+| A cap of 12, at 100 ms a read | 44 | 54 | 55 | 53 | 53 | 3.5 s |
+| That cap in the third cluster, with 7% more load | 45 | 45 | 43 | 49 | 44 | 5.5 s |
+
+None was partial. From 3 times on, the median busy response took 44 ms; 1% took about 4 s, which is the wait before a site counts as overloaded. In the last row the site carried only 45 a second, for a cause that was not isolated,
+so the load afterwards was 70% of that, and 3 queries were refused after more than 5 s.
 
 ## The other requirements of the limits
 

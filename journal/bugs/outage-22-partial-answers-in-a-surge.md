@@ -27,4 +27,5 @@ measured rate of tasks. The answers name their incomplete sites, and none was wr
 A default timeout now grows while the service is overloaded ([limits-104](limits-104-saturated-site.md)), so a starved machine gives a wait in place of a partial answer.
 **Still open** is the p99 of 200 ms for admitted queries on shared cores, and `surge_on_shared_cores_does_not_delay_the_admitted_queries` is still expected to fail. It needs a window that starts at about 32 queries and does not grow
 while threads wait. That was not built, because a delay that other processes cause would then keep the window small, and refuse bursts that are served today.
-Also open: at ten times what two cores carry, complete answers fall to [60 to 80% of their highest rate](../overload-of-cores.md). No test shows that.
+Also open: at ten times what two cores carry, complete answers keep [83% of their highest rate on average, and 66% in the worst of nine runs](../overload-of-cores.md#comparisons-at-the-same-time), since refusals precede the router. No test shows that.
+That entry also has where the admitted queries wait, and three smaller windows that were not adopted.

@@ -144,7 +144,7 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer, data_dire
     let serve_http = async {
         let _stop_on_error = [&state.shutdown, &engine_shutdown].map(|token| token.clone().drop_guard());
         state.shutdown.run_until_cancelled(timeout(MAX_LISTEN_DELAY, state.ledger.wait_until_ready())).await;
-        let connections = server.serve(routes::build_router(state.clone()), state.shutdown.clone()).await?;
+        let connections = server.serve(routes::build_router(state.clone()), state.clone()).await?;
         let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
         engine_shutdown.cancel();
         let _ = timeout(DOWNLOAD_TIMEOUT, connections.wait()).await;

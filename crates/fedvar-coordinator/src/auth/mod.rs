@@ -14,9 +14,9 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use fedvar_process::{Reloadable, load_reloadable};
-use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_protocol::request_order::RequestArrival;
+use fedvar_protocol::{Digest, Name};
 use futures::future::join_all;
 
 pub use self::matching::MatchCaller;
@@ -146,6 +146,12 @@ impl Authenticator {
         };
         (now_s < token.expires_at_unix_s).then(|| token.principal.clone()).ok_or_else(report_expiry)
     }
+}
+
+/// Returns the user of a request's token, if `catalog` has that token and it can submit queries.
+pub fn find_stored_user<'a>(authorization: Option<&HeaderValue>, catalog: &'a Catalog, now_s: u64) -> Option<&'a Name> {
+    let token = catalog.tokens.get(&hash_token(parse_bearer_token(authorization).ok()?))?;
+    (now_s < token.expires_at_unix_s && token.principal.role != Role::Monitor).then_some(&token.principal.user)
 }
 
 /// The extension that marks a request whose [`Caller`] was extracted.

@@ -40,8 +40,9 @@ impl HttpMetrics {
         metrics
     }
 
-    pub fn record_response(&self, response: &Response, duration: Duration) {
-        let route = response.extensions().get::<MatchedPath>().map_or("none", MatchedPath::as_str);
+    /// `default_route` applies unless the router has matched one.
+    pub fn record_response(&self, response: &Response, default_route: &str, duration: Duration) {
+        let route = response.extensions().get::<MatchedPath>().map_or(default_route, MatchedPath::as_str);
         self.responses.get_or_create(&ResponseLabels { route: route.into(), status: response.status().as_u16() }).inc();
         self.durations.get_or_create(&[("route", route.into())]).observe(duration.as_secs_f64());
     }

@@ -2,6 +2,7 @@
 
 mod bodies;
 mod connections;
+mod early_refusal;
 mod end_marker;
 mod extract;
 mod metrics;

@@ -30,10 +30,12 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
 use super::connections::{ConnectionSlot, ConnectionTable, fit_connection_count};
+use super::early_refusal::{SUBMISSION_PATH, refuse_submission};
 use super::metrics::HttpMetrics;
 use super::socket::{HandlerEvents, TimeoutSocket};
 use crate::CoordinatorConfig;
 use crate::error::ApiError;
+use crate::state::SharedState;
 
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_HEAD_SIZE: usize = 16 << 10;
@@ -73,6 +75,7 @@ pub struct HttpServer {
 }
 
 struct Service {
+    state: SharedState,
     router: Router,
     acceptor: Option<Reloadable<TlsAcceptor>>,
     metrics: HttpMetrics,
@@ -100,12 +103,13 @@ impl HttpServer {
         })
     }
 
-    /// Accepts connections until `shutdown`. Returns those that are still finishing a request.
-    pub async fn serve(self, router: Router, shutdown: CancellationToken) -> anyhow::Result<TaskTracker> {
+    /// Accepts connections until the shutdown. Returns those that are still finishing a request.
+    pub async fn serve(self, router: Router, state: SharedState) -> anyhow::Result<TaskTracker> {
         let Self { socket, acceptor, max_connection_count, metrics } = self;
         let listener = socket.listen(LISTEN_BACKLOG).context("cannot use --listen")?;
         let table = ConnectionTable::new(max_connection_count);
-        let service = Arc::new(Service { router, acceptor, metrics, table, shutdown });
+        let shutdown = state.shutdown.clone();
+        let service = Arc::new(Service { state, router, acceptor, metrics, table, shutdown });
         let connections = TaskTracker::new();
         let accept_connections = async {
             loop {
@@ -165,7 +169,7 @@ impl Service {
         let _ = SockRef::from(get_stream(socket)).set_linger(Some(Duration::ZERO));
         let uses_http_1_0 = AtomicBool::new(false);
         let events = Arc::new(HandlerEvents::default());
-        let handler = service_fn(|request: Request<_>| {
+        let handler = service_fn(|mut request: Request<_>| {
             uses_http_1_0.store(request.version() == Version::HTTP_10, Ordering::Relaxed);
             let (events, started_at) = (&events, Instant::now());
             events.record_event();
@@ -173,15 +177,19 @@ impl Service {
             async move {
                 let run_handler = async {
                     fedvar_faults::inject_panic("handler");
-                    self.router.clone().oneshot(request).await
+                    if let Some(response) = refuse_submission(&self.state, &mut request).await {
+                        return (response, SUBMISSION_PATH);
+                    }
+                    let Ok(response) = self.router.clone().oneshot(request).await;
+                    (response, "none")
                 };
-                let response = match AssertUnwindSafe(run_handler).catch_unwind().await {
-                    Ok(Ok(response)) => response,
-                    Err(_) => ApiError::internal("the request's handler has panicked").into_response(),
-                };
+                let (response, default_route) =
+                    AssertUnwindSafe(run_handler).catch_unwind().await.unwrap_or_else(|_| {
+                        (ApiError::internal("the request's handler has panicked").into_response(), "none")
+                    });
                 events.record_event();
                 slot.mark_idle();
-                self.metrics.record_response(&response, started_at.elapsed());
+                self.metrics.record_response(&response, default_route, started_at.elapsed());
                 Ok::<_, Infallible>(response)
             }
         });

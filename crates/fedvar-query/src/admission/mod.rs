@@ -284,6 +284,15 @@ impl Admission {
         self.cpu_window.acquire_slot(user, delays, SlotRequest { weight: 1, size_factor: 1 }).await
     }
 
+    pub fn was_overloaded(&self) -> bool {
+        self.cpu_window.was_overloaded()
+    }
+
+    /// Returns the error with which [`Self::acquire_slot`] would refuse a query of `user` without a wait.
+    pub fn find_refusal(&self, user: &Name, directory: &ReaderDirectory) -> Option<QueryError> {
+        self.cpu_window.find_refusal(user, self.measure_delays(directory))
+    }
+
     /// Never returns.
     pub async fn serve_waiters(&self, directory: &ReaderDirectory) {
         tokio::join!(

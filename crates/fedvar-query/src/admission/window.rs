@@ -8,6 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fedvar_protocol::Name;
@@ -267,6 +269,8 @@ impl WindowState {
 pub(super) struct Window {
     state: Mutex<WindowState>,
     new_waiter: Notify,
+    /// At the last arrival.
+    was_overloaded: AtomicBool,
 }
 
 /// Counts a query as running or waiting until it is dropped.
@@ -308,7 +312,39 @@ impl Window {
             retries: RetrySchedule::new(),
             size_gauge,
         };
-        Arc::new(Self { state: Mutex::new(state), new_waiter: Notify::new() })
+        Arc::new(Self { state: Mutex::new(state), new_waiter: Notify::new(), was_overloaded: false.into() })
+    }
+
+    pub fn was_overloaded(&self) -> bool {
+        self.was_overloaded.load(Relaxed)
+    }
+
+    /// Returns the key of a new query and whether it can start, or its refusal if it can neither start nor wait.
+    fn check_arrival(
+        &self,
+        state: &mut WindowState,
+        (user, size_factor): (&Name, u64),
+        delays: Delays,
+        now: Instant,
+    ) -> Result<(SlotKey, bool), QueryError> {
+        state.update_window(delays, now);
+        if self.was_overloaded() != state.is_overloaded(now) {
+            self.was_overloaded.store(state.is_overloaded(now), Relaxed);
+        }
+        state.slot_count += 1;
+        let own = state.users.get(user).copied().unwrap_or_default();
+        let excess_count = (own.running_count + own.waiting_count).saturating_sub(MAX_LIGHT_QUERY_COUNT);
+        let key = SlotKey { excess_count, number: Reverse(state.slot_count) };
+        let can_start = state.has_free_slot(user, size_factor);
+        if can_start || state.can_wait(key, own, now) {
+            Ok((key, can_start))
+        } else {
+            Err(state.refuse_query(key, user, now))
+        }
+    }
+
+    pub fn find_refusal(&self, user: &Name, delays: Delays) -> Option<QueryError> {
+        self.check_arrival(&mut self.state.lock(), (user, 1), delays, Instant::now()).err()
     }
 
     /// Cancel safe. A query waits only while [`Self::serve_waiters`] runs.
@@ -320,22 +356,15 @@ impl Window {
     ) -> Result<Slot, QueryError> {
         let (key, receiver) = {
             let (state, now) = (&mut *self.state.lock(), Instant::now());
-            state.update_window(delays, now);
-            state.slot_count += 1;
-            let own = state.users.get(user).copied().unwrap_or_default();
-            let excess_count = (own.running_count + own.waiting_count).saturating_sub(MAX_LIGHT_QUERY_COUNT);
-            let key = SlotKey { excess_count, number: Reverse(state.slot_count) };
-            if state.has_free_slot(user, size_factor) {
+            let (key, can_start) = self.check_arrival(state, (user, size_factor), delays, now)?;
+            if can_start {
                 state.start_query(key, user.clone(), weight, now);
                 return Ok(Slot { window: self.clone(), key });
-            }
-            if !state.can_wait(key, own, now) {
-                return Err(state.refuse_query(key, user, now));
             }
             let (sender, receiver) = oneshot::channel();
             state.waiters.insert(key, Waiter { user: user.clone(), weight, arrival_time: now, sender });
             state.users.entry(user.clone()).or_default().waiting_count += 1;
-            state.light_waiter_count += usize::from(excess_count == 0);
+            state.light_waiter_count += usize::from(key.excess_count == 0);
             (key, receiver)
         };
         let slot = Slot { window: self.clone(), key };

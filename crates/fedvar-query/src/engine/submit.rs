@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryKind};
 use fedvar_ledger::LedgerResult;
+use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_results::{AuditPosition, CatalogCheck, IdempotencyKey, Outcome, QueryRecord, Submission};
 use futures::future::maybe_done;
@@ -105,15 +106,37 @@ impl Drop for UncommittedQuery {
 }
 
 fn hash_idempotency_key(submission: &QuerySubmission) -> Option<IdempotencyKey> {
-    let (key, user) = (submission.idempotency_key.as_ref()?, &submission.principal.user);
-    Some(match submission.catalog.user_removal_times_ms.get(user) {
+    Some(hash_user_key(&submission.principal.user, &submission.catalog, submission.idempotency_key.as_ref()?))
+}
+
+fn hash_user_key(user: &Name, catalog: &Catalog, key: &str) -> IdempotencyKey {
+    match catalog.user_removal_times_ms.get(user) {
         // A header has no line break, so no former holder of the name has used this key.
         Some(time_ms) => IdempotencyKey::new(user, &format!("{time_ms}\n{key}")),
         None => IdempotencyKey::new(user, key),
-    })
+    }
 }
 
 impl QueryEngine {
+    /// Returns false unless [`Self::find_early_refusal`] is likely to find one. It takes no lock.
+    pub fn was_overloaded(&self) -> bool {
+        self.0.admission.was_overloaded()
+    }
+
+    /// Returns the busy response that a submission of `user` with the idempotency key `key` would get at once.
+    pub async fn find_early_refusal(&self, user: &Name, catalog: &Catalog, key: Option<&str>) -> Option<QueryError> {
+        // A repetition gets its query.
+        if let Some(mut key) = key.map(|key| hash_user_key(user, catalog, key)) {
+            let results = &self.0.results;
+            if results.knows_key(&CatalogCheck::new(catalog, Some(&key)))
+                || !matches!(results.find_query_by_key(&mut key).await, Ok(None))
+            {
+                return None;
+            }
+        }
+        self.0.admission.find_refusal(user, &self.0.directory).inspect(|error| self.0.metrics.record_refusal(error))
+    }
+
     /// Returns a document whose ID is committed.
     pub async fn submit_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
         let (key, run) =

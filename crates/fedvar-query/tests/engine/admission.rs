@@ -127,6 +127,31 @@ async fn surge_that_exhausts_the_cpu_does_not_delay_the_admitted_queries() {
     }
 }
 
+/// What is not refused early costs the router, the parser and often a wait, which the admitted queries then lack.
+#[tokio::test(start_paused = true)]
+async fn most_of_a_surge_is_refused_early_but_no_repetition_and_nothing_after_it() {
+    let cluster = start_with_service_time(Duration::from_millis(5)).await;
+    let submission = cluster.build_submission(build_variant_request()).await;
+    let (user, catalog) = (submission.principal.user.clone(), submission.catalog.clone());
+    cluster.engine.submit_query(QuerySubmission { idempotency_key: Some("used".into()), ..submission }).await.unwrap();
+    let find_refusal = async |key| cluster.engine.find_early_refusal(&user, &catalog, key).await;
+    let sample_refusals = async {
+        sleep(Duration::from_secs(2)).await;
+        let mut refusal_count = 0;
+        for _ in 0..300 {
+            sleep(Duration::from_millis(3)).await;
+            assert!(cluster.engine.was_overloaded() && find_refusal(Some("used")).await.is_none());
+            refusal_count += u32::from(find_refusal(Some("new")).await.is_some_and(|error| error.code == "busy"));
+        }
+        refusal_count
+    };
+    let (results, refusal_count) = tokio::join!(offer_load(&cluster, "user", [2000, 2000, 4]), sample_refusals);
+    assert!(refusal_count >= 180, "{refusal_count} of 300");
+    assert!(results.iter().flatten().count() >= 780);
+    sleep(Duration::from_secs(1)).await;
+    assert!(find_refusal(None).await.is_none() && !cluster.engine.was_overloaded());
+}
+
 /// A known bug. The initial window of 128 queries holds 0.64 s of work here, as when several nodes share few cores.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "outage-22")]
