@@ -18,7 +18,8 @@ accepted that for the cost of reading introns, but balanced translocations in in
 
 A carried breakend from the transcript's start to the end of its coding sequence is related if its mate is on another contig or unknown. So is a mate there that has no record of its own. A junction within one intron stays unrelated,
 also if it is long and only one of its records exists. Each breakend becomes a possible interval, so `max_carrier_frequency` leaves out the common ones, which are mostly mobile elements and artifacts.
-With `feature` `cds` or `exon`, the introns are outside the target, and are not searched.
+
+A second tester found three gaps in this fix, which are closed: GATK-SV's `<CTX>`, whose type is no breakend; a breakend on whose line nobody is called; and a gene with `feature` `cds` or `exon`, whose introns were left out as not being in the target.
 
 The same report showed `transcript_ablation` as "absent" with only a caller of insertions: any structural class supported it. Terms that only a deletion or a duplication has now need a witness of `cnv`.
 

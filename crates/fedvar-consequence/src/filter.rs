@@ -321,7 +321,14 @@ impl ConsequenceFilter {
     ///
     /// Those are the *target intervals*, and further bases in which only some records count: remote coding bases for a
     /// spelled indel, and the base before a region for a symbolic insertion, whose span is only that base.
-    pub fn restrict_to_regions(&mut self, regions: &[Interval], sequence: &dyn ContigSequence) -> Vec<Interval> {
+    ///
+    /// If the regions are the parts of a gene, `includes_introns` searches the bases between them for breakends too.
+    pub fn restrict_to_regions(
+        &mut self,
+        regions: &[Interval],
+        includes_introns: bool,
+        sequence: &dyn ContigSequence,
+    ) -> Vec<Interval> {
         let local_intervals = self.list_local_intervals(sequence);
         let target_intervals = intersect_intervals(regions, &local_intervals);
         let mut intervals = intersect_intervals(regions, &self.list_remote_intervals(sequence));
@@ -333,7 +340,10 @@ impl ConsequenceFilter {
         intervals.extend(target_intervals.iter().chain(&anchors));
         self.target_intervals = Some(target_intervals);
         let intervals = merge_intervals(intervals);
-        let skipped_intervals = intersect_intervals(regions, &complement(&intervals));
+        let skipped_intervals = intersect_intervals(
+            if includes_introns { &[Interval::WHOLE_CONTIG] } else { regions },
+            &complement(&intervals),
+        );
         let add_position = |skipped: Interval| {
             let next = intervals.get(intervals.partition_point(|interval| interval.start < skipped.start));
             Some((next.map(|next| next.start).or(intervals.last().map(|last| last.end))?, skipped))

@@ -6,8 +6,9 @@ use std::ops::ControlFlow;
 
 use fedvar_genome::breakend::Breakend;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::possible_interval::{Placement, PossibleInterval};
-use fedvar_genome::variant_type::VariantClass;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::{Evaluator, visit_rows};
 use crate::EvaluateError;
@@ -35,7 +36,7 @@ impl Evaluator<'_> {
         answer: &RegionAnswer,
     ) -> Option<(EvaluationOptions, Vec<Interval>)> {
         let intervals = Vec::from_iter(self.options.consequences.as_ref()?.list_breakend_intervals(selection.interval));
-        let breakend_types = VariantClass::Breakend.into();
+        let breakend_types = TypeSet::from_iter([VariantClass::Breakend, VariantClass::OtherSymbolic]);
         if intervals.is_empty()
             || !self.needs_possible_intervals(answer)
             || !self.options.get_types().overlaps(breakend_types)
@@ -43,7 +44,8 @@ impl Evaluator<'_> {
             return None;
         }
         let mut options = EvaluationOptions { consequences: None, searches_breakends: true, ..self.options.clone() };
-        options.filter.as_mut()?.variant_types = breakend_types;
+        let filter = options.filter.as_mut()?;
+        filter.variant_types = filter.variant_types.intersect(breakend_types);
         Some((options, intervals))
     }
 
@@ -56,7 +58,10 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let mut decoder = SetDecoder::default();
         visit_rows(blocks, selection, |row| {
-            if !self.options.keeps_variant(&row.key, self.sequence) {
+            // GATK-SV writes a translocation as `<CTX>`.
+            let is_breakend = row.key.classify() == VariantClass::Breakend.into()
+                || get_symbolic_id(row.key.alternate).is_some_and(|id| id.split([':', '_']).next() == Some("CTX"));
+            if !is_breakend || !self.options.keeps_variant(&row.key, self.sequence) {
                 return Ok(ControlFlow::Continue(()));
             }
             let breakend = Breakend::parse(row.key.alternate);
@@ -66,7 +71,10 @@ impl Evaluator<'_> {
             let possible = PossibleInterval::new(row.key.span, VariantClass::Breakend, Placement::Mate(mate_position));
             if !is_junction && self.options.keeps_possible(&possible) {
                 let counts = self.count_row(&row, &mut decoder)?.counts;
-                if counts.exists() || self.has_withdrawn_evidence(&row, &mut decoder)? {
+                if counts.exists()
+                    || self.has_withdrawn_evidence(&row, &mut decoder)?
+                    || self.find_structural_call(&row, &mut decoder)? == Some(false)
+                {
                     self.add_possible_interval(possible, counts.carrier_count.cast_unsigned(), answer);
                 }
             }

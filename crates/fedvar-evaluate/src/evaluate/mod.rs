@@ -133,7 +133,11 @@ impl Evaluator<'_> {
     /// Returns whether anybody has a call on the lines of `row`, or `None` if it is small or nobody is on them.
     ///
     /// Some callers list a structural variant that they found without a GT, so an uncalled one may exist.
-    fn find_structural_call(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<Option<bool>, EvaluateError> {
+    pub(super) fn find_structural_call(
+        &self,
+        row: &Row<'_>,
+        decoder: &mut SetDecoder,
+    ) -> Result<Option<bool>, EvaluateError> {
         let is_called =
             if TypeSet::STRUCTURAL.contains(row.key.classify()) { self.find_call(row, decoder)? } else { None };
         Ok(is_called.or((row.sites_only_evidence == SitesOnlyEvidence::Unconfirmed).then_some(false)))

@@ -207,7 +207,7 @@ impl TargetResolver<'_> {
                     .extend(genes.flat_map(|gene| self.list_gene_intervals(gene, Feature::Gene, contig)));
             }
             let mut filter = ConsequenceFilter::new(condition.clone(), GeneticCode::for_contig(&contig.key), parts);
-            let intervals = filter.restrict_to_regions(&regions, sequence);
+            let intervals = filter.restrict_to_regions(&regions, echo.gene.is_some(), sequence);
             has_required_base |= !filter.get_required_intervals().is_empty();
             if !intervals.is_empty() {
                 self.push_regions(&mut narrowed, contig.clone(), intervals)?;
