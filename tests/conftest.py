@@ -36,6 +36,21 @@ def federation(tmp_path):
         yield federation
 
 
+@pytest.fixture(scope="module")
+def caching_federation(tmp_path_factory):
+    with start_federation(tmp_path_factory.mktemp("federation")) as federation:
+        federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 600})
+        yield federation
+
+
+@pytest.fixture
+def reused_federation(caching_federation):
+    """The tests of one module share its cluster and its caches, and each registers the dataset `lab`."""
+    yield caching_federation
+    caching_federation.forget_withdrawals()
+    caching_federation.run_command("dataset", "remove", "lab", check=False)
+
+
 @pytest.fixture
 def members(federation):
     with federation.start_site("b"):

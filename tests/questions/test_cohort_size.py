@@ -10,19 +10,9 @@ COLUMNS = ["status", "sex", "ancestry"]
 SHEET_OPTIONS = ["--samples", "samples.tsv", "--queryable-columns", ",".join(COLUMNS)]
 
 
-@pytest.fixture(scope="module")
-def shared_federation(tmp_path_factory):
-    with start_federation(tmp_path_factory.mktemp("cohort-size")) as federation:
-        # Trusted and other users then share the workers' caches.
-        federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 600})
-        yield federation
-
-
 @pytest.fixture
-def federation(shared_federation):
-    yield shared_federation
-    shared_federation.forget_withdrawals()
-    shared_federation.run_command("dataset", "remove", "lab", check=False)
+def federation(reused_federation):
+    return reused_federation
 
 
 def list_variants(person_count):

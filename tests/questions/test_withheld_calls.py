@@ -5,7 +5,7 @@ import random
 import re
 
 import pytest
-from support.federation import format_snv, start_federation
+from support.federation import format_snv
 from support.known_bugs import check_promise
 
 SOURCES = ["files", "file summaries", "dataset summary"]
@@ -17,18 +17,9 @@ MIN_GENOTYPED_COUNT = 3
 dataset_numbers = itertools.count()
 
 
-@pytest.fixture(scope="module")
-def shared_federation(tmp_path_factory):
-    with start_federation(tmp_path_factory.mktemp("withheld-calls")) as federation:
-        federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 600})
-        yield federation
-
-
 @pytest.fixture
-def federation(shared_federation):
-    yield shared_federation
-    shared_federation.forget_withdrawals()
-    shared_federation.run_command("dataset", "remove", "lab", check=False)
+def federation(reused_federation):
+    return reused_federation
 
 
 def register_files(federation, source, paths, *options, targets=(), withdrawn_names=()):

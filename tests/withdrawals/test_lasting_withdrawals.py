@@ -1,8 +1,11 @@
 """A withdrawal holds beside faults, restores, earlier validations and removals, and each refusal says which do."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import urllib3
 from support.federation import format_snv
+from support.known_bugs import check_promise
 from support.polling import wait_until
 from support.recoveries import begin_recovery
 
@@ -200,6 +203,43 @@ def test_withdrawal_withholds_another_dataset_with_that_name_until_its_sheet_dec
     # That decision outlasts the repetition of the withdrawal.
     assert "withheld" not in register_assay(federation, "exomes", "LAB-20391 yes", source=source).stderr
     assert federation.get_result(variant=VARIANT)["carrier_count"] == expected_count
+
+
+def test_datasets_that_withdraw_one_name_at_the_same_time_are_both_accepted(federation):
+    with ThreadPoolExecutor() as pool:
+        for cell, expected_count in [("no", 2), ("yes", 0)] * 3:
+            ids = ("exomes", "genomes")
+            list(pool.map(register_assay, [federation] * 2, ids, [f"LAB-20391 {cell}"] * 2))
+            assert federation.get_result(variant=VARIANT)["carrier_count"] == expected_count
+
+
+def test_withheld_dataset_answers_again_once_its_withdrawal_is_committed(federation):
+    for dataset_id, rows in [("exomes", []), ("genomes", []), ("exomes", ["LAB-20391 yes"])]:
+        register_assay(federation, dataset_id, *rows)
+    for rows, is_withheld in [(["genomes-77 yes"], True), (["LAB-20391 yes"], False)]:
+        federation.write_table("genomes.tsv", "sample withdrawn", *rows)
+        assert federation.is_refused("missing.vcf.gz", dataset_id="genomes")
+        assert federation.run_query(variant=VARIANT)["state"] == ("partial" if is_withheld else "complete")
+    assert get_verdict(federation) == "absent"
+
+
+@pytest.mark.parametrize("row", ["LAB-20391 yes", "LAB-20392 erased"])
+def test_earlier_withdrawal_withholds_no_dataset_after_a_restore(federation, row):
+    name = row.split()[0]
+    register_assay(federation, "exomes", row)
+    register_assay(federation, "genomes", f"{name} no", name=name)
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        wait_until(lambda: restored.run_query(variant=VARIANT)["state"] == "complete")
+        assert "withheld" not in register_assay(restored, "exomes", row).stderr
+        assert get_verdict(restored) == "present"
+
+
+@pytest.mark.known_bug("privacy-119", "the others' calls on that line must stay exact")
+def test_private_variant_of_a_withdrawn_person_looks_like_an_unlisted_one(federation):
+    register_cohort(federation, "P2 yes")
+    results = [federation.get_result(variant=variant) for variant in (VARIANT, "chr1:150:A:G")]
+    check_promise(results[0] == results[1], results)
 
 
 def test_withdrawal_of_a_generic_name_withholds_no_other_dataset(federation):

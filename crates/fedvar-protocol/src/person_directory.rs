@@ -26,6 +26,9 @@ pub struct PersonDirectory {
     pub lists_every_path: bool,
     /// The dataset comes from a backup or from version 0.3, and some of its people have no pseudonym.
     pub is_incomplete: bool,
+    /// If the dataset is withheld only because some of its people's names have withdrawn from another one, those people.
+    #[serde(default)]
+    pub undecided_people: BTreeSet<Pseudonym>,
 }
 
 /// A sample or the `person` of a file without genotypes. No mask of person numbers removes its records.
@@ -66,6 +69,7 @@ impl PersonDirectory {
     pub fn remove_people(&mut self) {
         self.adopt_summary_withdrawals();
         self.withdrawals.unidentified_count += std::mem::take(&mut self.withdrawals.people).len() as u32;
+        self.undecided_people.clear();
         (self.file_owners, self.is_incomplete) = (Vec::new(), true);
     }
 }

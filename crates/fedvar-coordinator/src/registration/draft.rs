@@ -131,8 +131,14 @@ impl DatasetDraft {
 
     /// Adds those of `names` to [`SourceHashes::withdrawn_names`] that the replaced dataset has not withdrawn.
     pub fn add_withdrawn_names<'a>(&mut self, names: impl Iterator<Item = &'a NameHash>) {
-        let earlier_people: HashSet<_> = self.previous_people.directory.iter_withdrawn_people().collect();
-        let is_new = |name: &&NameHash| !earlier_people.contains(&self.record.create_pseudonym(*name));
+        let ActivePeople { directory, release } = &self.previous_people;
+        let earlier_people: HashSet<_> = directory.iter_withdrawn_people().collect();
+        let is_new = |name: &&NameHash| {
+            let person = self.record.create_pseudonym(*name);
+            // After a restore, a name that was not counted can be an earlier withdrawal.
+            !earlier_people.contains(&person)
+                && (directory.withdrawals.unidentified_count == 0 || release.people.contains(&person))
+        };
         self.sources.withdrawn_names.extend(names.filter(is_new));
     }
 

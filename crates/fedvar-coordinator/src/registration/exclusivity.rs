@@ -286,13 +286,22 @@ impl SourceComparer {
         self.count_shared_people(catalog, dataset, sources, disjoint_datasets).map(drop)
     }
 
-    /// Returns whether one of `names` is that of a person or an owner in `dataset` who has not withdrawn from it.
-    pub fn counts_any_person(&self, dataset: &Dataset, files: &DatasetFiles, names: &[NameHash]) -> bool {
-        let Some(pseudonyms) = self.get_file_pseudonyms(dataset, files) else { return false };
+    /// Returns the people and the owners in `dataset` who have one of `names`, and have not withdrawn from it.
+    pub fn find_counted_people(
+        &self,
+        (dataset, files): (&Dataset, &DatasetFiles),
+        names: &[NameHash],
+        restored_names: &RestoredNames,
+    ) -> Vec<Pseudonym> {
+        let Some(pseudonyms) = self.get_file_pseudonyms(dataset, files) else { return Vec::new() };
         let FilePseudonyms { record, people, owners, withdrawn_people, .. } = &*pseudonyms;
-        let is_counted =
-            |person| (people.contains(&person) || owners.contains(&person)) && !withdrawn_people.contains(&person);
-        names.iter().map(|name| record.create_pseudonym(name)).any(is_counted)
+        let find_person = |name: &NameHash| {
+            let person = record.create_pseudonym(name);
+            let is_restored = restored_names.get(&dataset.id).is_some_and(|restored| restored.names.contains(name));
+            let is_known = is_restored || people.contains(&person) || owners.contains(&person);
+            (is_known && !withdrawn_people.contains(&person)).then_some(person)
+        };
+        names.iter().filter_map(find_person).collect()
     }
 
     /// Returns `None` for a dataset of version 0.1, which stored no record.

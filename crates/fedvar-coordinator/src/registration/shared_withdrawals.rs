@@ -7,8 +7,9 @@ use std::sync::Arc;
 use fedvar_coverage::sample_names::is_generic_name;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
-use fedvar_protocol::dataset::Dataset;
+use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
+use fedvar_protocol::person_directory::Pseudonym;
 use tokio::task::spawn_blocking;
 
 use super::exclusivity::{RestoredNames, SourceComparer, iter_site_datasets};
@@ -43,7 +44,7 @@ impl SharedWithdrawals {
         let compare_names = move || {
             withdrawals.names.retain(|name| !is_generic_name(name));
             let others = withdrawals.iter_counting_datasets(&comparer, &catalog);
-            Self { withheld_ids: others.map(|other| other.id.clone()).collect(), ..withdrawals }
+            Self { withheld_ids: others.map(|(other, _)| other.id.clone()).collect(), ..withdrawals }
         };
         let withdrawals = spawn_blocking(compare_names).await?;
         for id in &withdrawals.withheld_ids {
@@ -52,26 +53,29 @@ impl SharedWithdrawals {
         Ok(withdrawals)
     }
 
+    /// Yields each dataset that counts some of the names, with those people.
     fn iter_counting_datasets<'a>(
         &'a self,
         comparer: &'a SourceComparer,
         catalog: &'a Catalog,
-    ) -> impl Iterator<Item = &'a Arc<Dataset>> {
+    ) -> impl Iterator<Item = (&'a Arc<Dataset>, Vec<Pseudonym>)> {
         let others = iter_site_datasets(catalog, &self.dataset).take_while(|_| !self.names.is_empty());
-        others.filter(|other| {
-            let restored_names = self.restored_names.get(&other.id);
-            restored_names.is_some_and(|restored| self.names.iter().any(|name| restored.names.contains(name)))
-                || comparer.counts_any_person(other, &catalog.dataset_files[&other.id], &self.names)
-        })
+        let find_people = |other: &Dataset| {
+            comparer.find_counted_people((other, &catalog.dataset_files[&other.id]), &self.names, &self.restored_names)
+        };
+        others.map(move |other| (other, find_people(other))).filter(|(_, people)| !people.is_empty())
     }
 
     async fn withhold_dataset(&self, state: &Coordinator, id: &Name) -> ApiResult<()> {
         loop {
             let catalog = state.ledger.read_catalog().await?;
             let mut others = self.iter_counting_datasets(&state.source_comparer, &catalog);
-            let Some(other) = others.find(|other| other.id == *id && !other.is_withheld) else { return Ok(()) };
+            let entry = others.find(|(other, people)| other.id == *id && !is_withheld_for(&catalog, other, people));
+            let Some((other, people)) = entry else { return Ok(()) };
             let dataset = Dataset { is_withheld: true, lineage: other.continue_lineage(), ..Dataset::clone(other) };
-            let change = CatalogChange::PutDataset(dataset.into(), catalog.dataset_files[id].clone());
+            let mut files = DatasetFiles::clone(&catalog.dataset_files[id]);
+            files.person_directory.iter_mut().for_each(|directory| directory.undecided_people.extend(&people));
+            let change = CatalogChange::PutDataset(dataset.into(), files.into());
             let check_version = |catalog: &Catalog| match catalog.datasets.get(id) {
                 Some(current) if current.version == other.version => Ok(()),
                 _ => Err(report_conflict()),
@@ -95,10 +99,18 @@ impl SharedWithdrawals {
     pub fn check_catalog(&self, state: &Coordinator, catalog: &Catalog) -> ApiResult<()> {
         let mut others = self.iter_counting_datasets(&state.source_comparer, catalog);
         others
-            .all(|other| other.is_withheld && self.withheld_ids.contains(&other.id))
+            .all(|(other, people)| is_withheld_for(catalog, other, &people) && self.withheld_ids.contains(&other.id))
             .then_some(())
             .ok_or_else(report_conflict)
     }
+}
+
+/// Returns whether `dataset` stays withheld until its sheet decides for each of `people`.
+fn is_withheld_for(catalog: &Catalog, dataset: &Dataset, people: &[Pseudonym]) -> bool {
+    let directory = catalog.dataset_files[&dataset.id].person_directory.as_ref();
+    let undecided_people = directory.map(|directory| &directory.undecided_people).filter(|people| !people.is_empty());
+    dataset.is_withheld
+        && undecided_people.is_none_or(|undecided| people.iter().all(|person| undecided.contains(person)))
 }
 
 fn report_conflict() -> ApiError {

@@ -36,7 +36,8 @@ pub const UNCERTAIN_WITHDRAWAL_NOTE: &str =
     "\nThe sheet's withdrawals may not be in force: send the request again, or remove the dataset.";
 const WITHHOLDING_NOTE: &str = "\nSome withdrawals may not be in force, so the dataset is withheld from \
      all queries until a registration is accepted. Since a restore or an upgrade, the people of an active file are \
-     unknown if it has changed, or if this request does not list it.";
+     unknown if it has changed, or if this request does not list it. A name that has withdrawn from another dataset \
+     of the site needs yes or no.";
 
 pub struct WithdrawalOutcome {
     /// The catalog of the request, or a later one with the withdrawals.
@@ -74,8 +75,9 @@ pub async fn commit_withdrawals(
         let mut lineage = active.dataset.continue_lineage();
         lineage.withdrawal_commit_count += 1;
         let dataset = active.dataset.clone();
-        let withdraw_people =
-            move || (list_new_withdrawals(&active, &sheet), apply_sheet(active, &identified, &assembly, &sheet));
+        let withdraw_people = move || {
+            (list_new_withdrawals(&active, &identified, &sheet), apply_sheet(active, &identified, &assembly, &sheet))
+        };
         let (mut withdrawn_names, (mut note, registration)) = spawn_blocking(withdraw_people).await?;
         let withdrawn_people = registration.as_ref().and_then(|(_, files)| files.person_directory.as_ref());
         withdrawn_names.retain(|(person, _)| {
@@ -130,12 +132,41 @@ pub async fn commit_withdrawals(
     })
 }
 
-/// Returns the people whom `sheet` withdraws and `active` does not, whether or not it has them.
-fn list_new_withdrawals(active: &ActiveRegistration, sheet: &SampleSheet) -> Vec<(Pseudonym, NameHash)> {
-    let Some(record) = &active.record else { return Vec::new() };
-    let earlier_people: HashSet<_> = active.people.directory.iter_withdrawn_people().collect();
+/// Returns the people whom `sheet` withdraws and `active` does not. After a restore, those are only the counted ones,
+/// because any other can be an earlier withdrawal.
+fn list_new_withdrawals(
+    active: &ActiveRegistration,
+    identified: &IdentifiedPeople,
+    sheet: &SampleSheet,
+) -> Vec<(Pseudonym, NameHash)> {
+    let (Some(record), ActivePeople { directory, release }) = (&active.record, &active.people) else {
+        return Vec::new();
+    };
+    let numbered_people = identified.numbered_people.iter().filter(|(number, _)| !is_masked(&active.files, *number));
+    let owners = identified.file_owners.iter().filter(|owner| !is_removed(&active.files, owner));
+    let counted_people: HashSet<_> =
+        numbered_people.map(|(_, person)| person).chain(owners.map(|owner| &owner.person)).collect();
+    let earlier_people: HashSet<_> = directory.iter_withdrawn_people().collect();
+    let is_new = |person: &Pseudonym| {
+        let is_counted = release.people.contains(person) || counted_people.contains(person);
+        !earlier_people.contains(person) && (is_counted || directory.withdrawals.unidentified_count == 0)
+    };
     let people = sheet.iter_withdrawn_names().map(|name| (record.create_pseudonym(name), *name));
-    people.filter(|(person, _)| !earlier_people.contains(person)).collect()
+    people.filter(|(person, _)| is_new(person)).collect()
+}
+
+fn is_masked(files: &DatasetFiles, number: u32) -> bool {
+    files.withdrawn.binary_search(&number).is_ok()
+}
+
+fn is_removed(files: &DatasetFiles, owner: &FileOwner) -> bool {
+    owner.file_index.is_some_and(|index| is_emptied(&files.files[index as usize]))
+}
+
+/// Withholds `dataset` until a registration is accepted.
+fn withhold_dataset(dataset: &mut Dataset, files: &mut DatasetFiles) {
+    dataset.is_withheld = true;
+    files.person_directory.iter_mut().for_each(|directory| directory.undecided_people.clear());
 }
 
 /// Returns the note for a refusal, and the registration that must replace `active`, if any.
@@ -150,9 +181,12 @@ fn apply_sheet(
         identified.is_incomplete && unknown_line_numbers.as_ref().is_none_or(|lines| !lines.is_empty());
     let (dataset, files) = (active.dataset.clone(), active.files.clone());
     let mut registration = withdraw_people(active, identified, assembly, sheet);
-    if has_unapplied_name && !dataset.is_withheld {
-        registration.get_or_insert_with(|| (Dataset::clone(&dataset), DatasetFiles::clone(&files))).0.is_withheld =
-            true;
+    let has_undecided_person =
+        files.person_directory.as_ref().is_some_and(|directory| !directory.undecided_people.is_empty());
+    if has_unapplied_name && (!dataset.is_withheld || has_undecided_person) {
+        let (dataset, files) =
+            registration.get_or_insert_with(|| (Dataset::clone(&dataset), DatasetFiles::clone(&files)));
+        withhold_dataset(dataset, files);
     }
     if registration.as_ref().map_or(&*dataset, |(dataset, _)| dataset).is_withheld {
         return (WITHHOLDING_NOTE.into(), registration);
@@ -199,13 +233,10 @@ fn withdraw_people(
     let (mut record, ActivePeople { mut directory, mut release }) = (active.record?, active.people);
     let consents: ConsentSheet<Pseudonym> = sheet.index_consents(&record);
     let is_withdrawn_by_sheet = |person: &Pseudonym| consents.get(person).is_some_and(|row| row.consent.is_withdrawn());
-    let is_masked = |number: &u32| active.files.withdrawn.binary_search(number).is_ok();
-    let is_removed =
-        |owner: &FileOwner| owner.file_index.is_some_and(|index| is_emptied(&active.files.files[index as usize]));
     let (earlier_people, counted_people): (Vec<_>, Vec<_>) =
-        identified.numbered_people.iter().copied().partition(|(number, _)| is_masked(number));
+        identified.numbered_people.iter().copied().partition(|(number, _)| is_masked(&active.files, *number));
     let (earlier_owners, counted_owners): (Vec<_>, Vec<_>) =
-        identified.file_owners.iter().copied().partition(is_removed);
+        identified.file_owners.iter().copied().partition(|owner| is_removed(&active.files, owner));
     let earlier_people =
         earlier_people.iter().map(|(_, person)| person).chain(earlier_owners.iter().map(|owner| &owner.person));
     for person in earlier_people.filter(|person| is_withdrawn_by_sheet(person)) {
@@ -223,7 +254,13 @@ fn withdraw_people(
     }
     let (mut dataset, mut files) = (Arc::unwrap_or_clone(active.dataset), Arc::unwrap_or_clone(active.files));
     if mask_people(&mut dataset, &mut files, &mut record, &mut directory, counted_people).is_none() {
-        return Some((Dataset { is_withheld: true, ..dataset }, files));
+        withhold_dataset(&mut dataset, &mut files);
+        return Some((dataset, files));
+    }
+    // The watches must be able to count the dataset without these people, before its new data is committed.
+    if let Some(stored) = files.person_directory.as_ref().filter(|stored| !stored.undecided_people.is_empty()) {
+        directory.undecided_people = &stored.undecided_people - &directory.withdrawals.people;
+        dataset.is_withheld = !directory.undecided_people.is_empty();
     }
     remove_owned_records(&mut dataset, &mut files, &mut record, &directory, &counted_owners);
     if files.summary.is_none() {

@@ -111,6 +111,15 @@ async fn jwt_is_accepted_only_with_a_published_key_and_valid_claims() {
     let session = create_session(&next_key, json!({}));
     wait_until("the next key is loaded", async || session.send_request("GET /v1/sites", NO_BODY).await.0 == 200).await;
     researcher.assert_refusal("GET /v1/sites", NO_BODY, 401, "key is unknown").await;
+
+    let replaced_key = SigningKey::generate("second");
+    *key_set.lock().unwrap() = replaced_key.build_key_set();
+    let next_session = create_session(&replaced_key, json!({}));
+    wait_until("the key with the same ID is loaded", async || {
+        next_session.send_request("GET /v1/sites", NO_BODY).await.0 == 200
+    })
+    .await;
+    session.assert_refusal("GET /v1/sites", NO_BODY, 401, "signature does not match").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

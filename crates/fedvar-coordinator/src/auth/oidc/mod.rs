@@ -258,7 +258,10 @@ impl OidcVerifier {
             return Ok(token);
         }
         let jwt = UnverifiedJwt::parse(jwt).ok_or_else(|| refuse_token("invalid_token", "the JWT is malformed"))?;
-        if self.get_keys().is_none_or(|keys| keys.find_key(&jwt.header).is_none()) {
+        // A provider can replace a key that has no `kid`, or keep its `kid`.
+        let has_signer =
+            |keys: Arc<KeySet>| keys.find_key(&jwt.header).is_some_and(|key| jwt.verify_signature(key).is_ok());
+        if !self.get_keys().is_some_and(has_signer) {
             self.refresh_keys().await;
         }
         let report_outage =
