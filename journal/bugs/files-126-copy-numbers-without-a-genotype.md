@@ -13,6 +13,9 @@
 
 **Cause.** Each was read by the convention of another caller.
 
+**The fix caused three bugs.** It left a cohort's CN 2 uncalled beside two carriers with CN 3, which gave the frequency 1; the rule now needs a line without another CN. It changed the reason of a line on X on which nobody is called,
+which two rule cases showed. And an ALT without a carrier shared its calls with the other such ALTs, and lost the mark, which `feature_pairs` showed.
+
 **Not changed.** A called GT wins over CN. So DRAGEN's `<DEL>,<DUP>` with `1/2` and CN 2 carries a deletion, which one haplotype has, and CNVkit's `0/1` with CN 4 is heterozygous.
 Dysgu anchors a short deletion one base late, which only its own realignment could correct.
 

@@ -72,18 +72,45 @@ These are for 100,000 people of `peak` in a dataset summary with 80 classes, wit
 
 A whole real chromosome is therefore a scan of gigabytes, and the planner gives it the class, the tasks and the timeout of one. A summary could avoid that by marking the intervals without a missing call.
 
+## Without sexes in the sheet
+
+Files that list only variants do not show at one variant who else is male. So the only male of a class still showed all his calls on X and Y, if the files had their own targets or females had records on Y.
+
+| Option | Why it lost |
+| --- | --- |
+| Withhold a class's one or two haploid carriers | Every rare variant of a male on X would be withheld. |
+| Store each file's sex at registration | The catalog may hold no sexes, and a summary of 0.4 has none. |
+| Infer the sexes before the sheet is generalized | Every first query with `people` would read X. |
+| Infer them for the first such query of X or Y | Chosen. |
+
+The worker counts up to 4 MiB of X, or what the site's byte rate allows in a second, with `min_dosage`, which gives each person's hemizygous calls. Those people are then judged separately on X and Y, as the haploid ones of a joint file are.
+If X has no such calls, the carriers on Y are taken, for Y alone.
+
+Its tester found two faults. With one hemizygous call in the whole dataset, that patient was the only known male, and his own finding was withheld. The inference now needs 3 calls in most of those whom it finds, and in at least 3 people.
+And the first version read 16 MiB, which took 51 s at a site with 400 kB/s.
+
+## The only person with low depth has no fix
+
+One of ten cases has DP 8. The cases' count minus the same with `calls: high_quality` is that person's genotypes, and `low_quality_carrier_count` shows their variants directly.
+
+- **No rule on groups can hide them.** In the tester's dataset, the same difference for everybody gives the same genotypes, and the count of everybody must be exact. One of those variants with `group_by` then gives the person's values, which is the documented risk of queryable columns.
+- **With several such people, `combine` separates them,** as it does any person with a private variant: the count of that variant and another is 0 or 1. So exact answers already allow more than this difference does.
+- **A rule at the variant cannot tell the case from ordinary data.** One low call in a class looks the same whether the next variant's is that person's or another's. In 1000 Genomes' `chr22.vcf.gz`, with 100 people in classes of 5 or 10,
+  all 14 carried variants have a class with one or two low calls, and 12 or 10 have a carrier among those. Withholding them would end ordinary questions.
+- **A rule for the person has no threshold.** There, people have low calls at 0 to over 79 of 100 lines, without a gap, and a person can have low depth in one gene only.
+
 ## What remains
 
 - 3 or 4 genotyped people of a class are shown. That is below `min_cohort_size`, and the price of exact counts beside a few missing calls.
 - If no isolated person and no donor is a carrier, nothing is withheld, so a user can learn that one person lacks a variant. Withholding those would make every miss inconclusive.
 - Evidence without genotypes at a long interval is not withheld. It gives a verdict, and no count.
 - A row that a block repeats from an earlier one is judged by who is covered at the block's first base.
-- Each value of `calls` is judged by itself, so the difference of two can be one low-quality call.
-- Files that list only variants do not show who is male. Without a column of sexes, the only male of a class shows his calls on X and Y if the files have their own targets, or if females have records on Y.
+- Each value of `calls` is judged by itself, as above. `test_difference_of_two_qualities_is_not_the_only_person_with_low_depth` is expected to fail.
+- Without a column of sexes, males are not inferred from under 3 calls each in the sample. A male with diploid calls is mixed with the homozygous females on X, and with the females' stray records on Y.
 - A locus that only one person of the whole dataset covers shows their genotype without any group. That is an [assumption](../../docs/internals/promises.md).
 - The counts that registration prints are those of one stratum, so they can be too low.
 
 ## Tests
 
 `no_selection_isolates_people_among_those_who_are_covered`, `no_subset_isolates_people_and_a_harmless_one_hides_no_value`, the `test_no_group_has_one_*` tests, and
-`test_coverage_hides_values_only_if_it_leaves_too_few_of_a_group`. The cases of `test_withheld_calls.py` replace `test_no_group_has_one_called_person`, which was expected to fail.
+`test_coverage_hides_values_only_if_it_leaves_too_few_of_a_group`. `test_only_male_case_is_withheld_without_sexes_in_the_sheet`. The cases of `test_withheld_calls.py` replace `test_no_group_has_one_called_person`, which was expected to fail.

@@ -252,8 +252,9 @@ def test_only_male_case_is_withheld_without_sexes_in_the_sheet(federation, sourc
         is_male = index < male_case_count or index >= 11
         records = [format_snv(20_000 + index, "0/1", "chrX")]
         records += [format_snv(5_000_100 + index, male_call if is_male else "0/1", "chrX")]
+        records += [format_snv(position, male_call, "chrX") for position in (5_000_200, 5_000_300) if is_male]
         records += [format_snv(5_000_050, "1", "chrY")] * (cause == "females on Y")
-        records += [format_snv(5_000_100 + index, male_call, "chrY")] * is_male
+        records += [format_snv(5_000_100 + offset, male_call, "chrY") for offset in (index, 100, 200) if is_male]
         paths.append(federation.write_vcf(f"{name}-{next(dataset_numbers)}", name, records))
         targets += [kit] * (cause != "females on Y")
     register_files(federation, source, paths, targets=targets)
@@ -290,11 +291,18 @@ def test_difference_of_two_qualities_is_not_the_only_person_with_low_depth(feder
 def test_only_haploid_case_is_withheld_without_any_sexes(federation):
     males = dict.fromkeys([0, *range(11, 17)], "0")
     records = [format_snv(5_000_000, format_calls(males | {0: "1"}), "chrX")]
-    # A caller can write `0/0` for a male without the variant.
+    # A caller that writes `0/0` for a male without the variant shows no set of males.
     records.append(format_snv(5_001_000, format_calls({0: "1"}), "chrX"))
     register_files(federation, "files", [write_joint_file(federation, records)])
     check_withheld(federation.get_result(variant="chrX:5000000:A:G", people={"status": ["case"]}))
-    check_withheld(federation.get_result(variant="chrX:5001000:A:G", people={"status": ["case"]}))
+    assert federation.get_result(variant="chrX:5001000:A:G", people={"status": ["case"]})["hemizygous_count"] == 1
+
+
+def test_sparse_hemizygous_calls_infer_no_males(federation):
+    """As in a small panel, one case and four controls each have one haploid call."""
+    records = [format_snv(5_000_000 + index, format_calls({index: "1"}), "chrX") for index in (0, 11, 12, 13, 14)]
+    register_files(federation, "files", [write_joint_file(federation, records)])
+    assert federation.get_result(variant="chrX:5000000:A:G", people={"status": ["case"]})["hemizygous_count"] == 1
 
 
 def test_withheld_call_keeps_its_related_variants_and_segments_from_being_absent(federation):

@@ -377,3 +377,10 @@ def test_records_of_long_read_callers_are_not_absent(federation):
         assert register_source(federation, source).returncode == 0
         for request, verdict in requests:
             assert federation.get_result(**request)["verdict"] == verdict, (source, request)
+
+
+def test_neutral_copy_numbers_beside_a_tandem_duplication_are_reference_calls(federation):
+    federation.add_dataset(
+        federation.write_vcf("cohort", "A B C D", ["chr1 10000 . N <DUP:TANDEM> . PASS END=18000 CN 3 2 2 2"])
+    )
+    assert federation.get_result(variant="chr1:10000:N:<DUP>")["carrier_frequency"] == 0.25

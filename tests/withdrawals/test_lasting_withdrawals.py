@@ -258,6 +258,22 @@ def test_withdrawal_withholds_a_restored_dataset_with_that_name(federation):
         check_genomes_withheld(restored)
 
 
+def test_withdrawal_withholds_a_restored_dataset_whose_names_are_unknown(federation):
+    """No header has the `person` of a file."""
+    manifest = federation.write_table(
+        "files.tsv", "path person", f"{federation.write_vcf('own', 'S', [format_snv(200)])} LAB-20391"
+    )
+    arguments = ["--manifest", manifest.name, "--allow-shared-names"]
+    register_assay(federation, "exomes")
+    federation.add_dataset(*arguments)
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        wait_until(lambda: restored.run_query(variant=VARIANT)["state"] == "complete")
+        register_assay(restored, "exomes", "LAB-20391 yes")
+        assert "dataset lab is withheld" in restored.run_query(variant=VARIANT)["incomplete_reasons"]["a"]
+        assert "withdrew from dataset exomes" in restored.add_dataset(*arguments, check=False).stderr
+
+
 def test_person_who_withdraws_during_a_pause_is_not_counted_after_it(federation):
     path = register_cohort(federation)
     federation.add_dataset(federation.write_vcf("other", "Q1", [format_snv(100)]), dataset_id="other")

@@ -123,7 +123,7 @@ struct PersonDosage {
     dosage: u32,
     /// As `dosage` with every structural call, if the missing allele of each call such as `./1` is the ALT too, and if lines on both haplotypes are two copies.
     max_dosage: u32,
-    is_hemizygous: bool,
+    hemizygous_count: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,7 +159,7 @@ impl RegionDosages {
                 allele_count,
                 dosage: small_dosage,
                 max_dosage,
-                is_hemizygous: dosage > allele_count,
+                hemizygous_count: u32::from(dosage > allele_count),
             })
         });
         if let Some(event) = event {
@@ -202,7 +202,7 @@ impl RegionDosages {
                 kept.allele_count = kept.allele_count.saturating_add(entry.allele_count);
                 kept.dosage = kept.dosage.saturating_add(entry.dosage);
                 kept.max_dosage = kept.max_dosage.saturating_add(entry.max_dosage);
-                kept.is_hemizygous |= entry.is_hemizygous;
+                kept.hemizygous_count = kept.hemizygous_count.saturating_add(entry.hemizygous_count);
             }
             entry.person == kept.person
         });
@@ -233,13 +233,9 @@ impl RegionDosages {
         self.entries.iter().any(|entry| (entry.dosage + 1..=entry.max_dosage).contains(&self.min_dosage))
     }
 
-    /// Returns everybody with an allele, and those with a hemizygous call.
-    pub fn list_carriers(&self) -> [SampleSet; 2] {
-        let hemizygous_entries = self.entries.iter().filter(|entry| entry.is_hemizygous);
-        [
-            self.entries.iter().map(|entry| entry.person).collect(),
-            hemizygous_entries.map(|entry| entry.person).collect(),
-        ]
+    /// Yields each carrier with their number of alleles, and that of their hemizygous calls.
+    pub fn iter_carriers(&self) -> impl Iterator<Item = (u32, [u32; 2])> {
+        self.entries.iter().map(|entry| (entry.person, [entry.allele_count, entry.hemizygous_count]))
     }
 
     pub(crate) fn memory_size(&self) -> usize {

@@ -196,12 +196,15 @@ impl DatasetDraft {
         if let Some(sheet) = self.sheet.clone() {
             self.add_withdrawn_names(sheet.iter_withdrawn_names());
         }
-        // See `super::shared_withdrawals`.
-        let was_withheld = self.previous.as_ref().is_some_and(|(dataset, _)| dataset.is_withheld);
+        // See `super::shared_withdrawals`, which can miss a restored person's name.
+        let needs_comparison = self.previous.as_ref().is_some_and(|(dataset, files)| {
+            dataset.is_withheld || files.person_directory.as_ref().is_some_and(|directory| directory.is_incomplete)
+        });
         let is_added_without_consent = |person: &NameHash| {
             let pseudonym = self.record.create_pseudonym(person);
-            let is_known =
-                !was_withheld && self.has_compared_people() && self.previous_people.release.people.contains(&pseudonym);
+            let is_known = !needs_comparison
+                && self.has_compared_people()
+                && self.previous_people.release.people.contains(&pseudonym);
             !is_known
                 && !withdrawn_people.contains(&pseudonym)
                 && self.consents.get(&pseudonym).is_none_or(|row| row.consent == Consent::Unstated)

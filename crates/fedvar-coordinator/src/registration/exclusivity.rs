@@ -297,7 +297,7 @@ impl SourceComparer {
         let FilePseudonyms { record, people, owners, withdrawn_people, .. } = &*pseudonyms;
         let find_person = |name: &NameHash| {
             let person = record.create_pseudonym(name);
-            let is_restored = restored_names.get(&dataset.id).is_some_and(|restored| restored.names.contains(name));
+            let is_restored = restored_names.get(&dataset.id).is_some_and(|restored| restored.may_contain(name));
             let is_known = is_restored || people.contains(&person) || owners.contains(&person);
             (is_known && !withdrawn_people.contains(&person)).then_some(person)
         };

@@ -61,6 +61,7 @@ fn have_same_settings(active: &Dataset, new: &Dataset) -> bool {
         withdrawn_count,
         file_count,
         declared_build,
+        is_withheld: active.is_withheld,
         contigs: active.contigs.clone(),
         ignored_contigs: active.ignored_contigs.clone(),
         call_sets: active.call_sets.clone(),

@@ -30,6 +30,12 @@ pub struct CountedNames {
     pub is_complete: bool,
 }
 
+impl CountedNames {
+    pub fn may_contain(&self, name: &NameHash) -> bool {
+        !self.is_complete || self.names.contains(name)
+    }
+}
+
 pub struct NameReader<'a> {
     files: &'a DatasetFiles,
     record: RegistrationRecord,

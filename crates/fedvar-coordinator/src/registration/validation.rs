@@ -102,8 +102,7 @@ impl Validator<'_> {
             sources.restored_names = restored_datasets.read_names(&self.readers).await.unwrap_or_default();
         }
         // That commit has compared them with all but the restored datasets.
-        let is_restored =
-            |name: &&NameHash| sources.restored_names.values().any(|restored| restored.names.contains(*name));
+        let is_restored = |name: &&NameHash| sources.restored_names.values().any(|restored| restored.may_contain(name));
         sources.withdrawn_names.extend(committed_names.iter().filter(is_restored));
         Ok((dataset, files, sources))
     }

@@ -171,9 +171,10 @@ impl CopyNumbers {
         let is_called_on_x = is_x && genotypes.has_called_allele();
         let is_tandem = |variant: &Variant| get_symbolic_id(&variant.alternate) == Some("DUP:TANDEM");
         let tandem_alleles = Vec::from_iter(selected.clone().filter(|entry| is_tandem(entry.0)).map(|entry| entry.1));
+        // SVIM's CN is the copies on the duplicated haplotype. A line of total copy numbers has another one than 2.
+        let may_count_haplotypes = !tandem_alleles.is_empty() && self.uncalled.iter().all(|entry| entry.1 == 2);
         for &(column, copy_number) in &self.uncalled {
-            // SVIM's CN is the copies on the duplicated haplotype.
-            if copy_number == 2 && !tandem_alleles.is_empty() {
+            if may_count_haplotypes {
                 genotypes.possible_evidence.extend(tandem_alleles.iter().map(|&allele| (allele, column)));
                 continue;
             }

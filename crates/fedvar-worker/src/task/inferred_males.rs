@@ -3,6 +3,7 @@
 //! A file that lists only variants does not show at one variant who else is haploid. A haploid carrier who is not found
 //! is still judged with the males. See `journal/bugs/privacy-103-group-of-one-covered-person.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fedvar_evaluate::{EvaluationOptions, InferredMales, SampleSet};
@@ -19,8 +20,14 @@ use crate::cache::CacheKey;
 use crate::source::versions::DatasetAccess;
 
 /// A contig with more bytes is sampled.
-const MAX_READ_SIZE: u64 = 16 << 20;
+const MAX_READ_SIZE: u64 = 4 << 20;
+/// So is one that takes longer at the site's `max_bytes_per_second`.
+const MAX_READ_DURATION_S: u64 = 1;
 const SAMPLE_COUNT: u64 = 4;
+/// With a mean of so many calls, 95% of the males have one.
+const MIN_CALL_COUNT: u32 = 3;
+/// The counts of everybody show the calls of fewer males anyway.
+const MIN_MALE_COUNT: usize = 3;
 
 /// Returns the people with a hemizygous call on X, or if there are none, those with a variant on Y.
 pub(super) async fn get_inferred_males(
@@ -31,11 +38,14 @@ pub(super) async fn get_inferred_males(
         return Ok(males.clone());
     }
     let infer_males = move |access: DatasetAccess| async move {
-        let [_, mut people] = read_carriers(&access, "X", query_id).await?;
+        let carriers = read_carriers(&access, "X", query_id).await?;
+        let mut people =
+            select_males(carriers.iter().map(|(&person, &[_, hemizygous_count])| (person, hemizygous_count)));
         let regions = list_regions_on_x(&access.dataset.definition.assembly, &ContigKey::new("X"));
         let mut diploid_intervals = Vec::from_iter(regions.iter().map(|region| region.on_x));
         if people.is_empty() {
-            [people, _] = read_carriers(&access, "Y", query_id).await?;
+            let carriers = read_carriers(&access, "Y", query_id).await?;
+            people = select_males(carriers.iter().map(|(&person, &[allele_count, _])| (person, allele_count / 2)));
             diploid_intervals = vec![Interval::WHOLE_CONTIG];
         }
         let males = InferredMales { people, diploid_intervals };
@@ -44,9 +54,22 @@ pub(super) async fn get_inferred_males(
     access.join_load(CacheKey::InferredMales, infer_males).await
 }
 
-/// Returns the remaining people with a variant in the sampled intervals of `contig_name`, and the hemizygous ones.
-async fn read_carriers(access: &DatasetAccess, contig_name: &str, query_id: u128) -> Result<[SampleSet; 2], TaskError> {
-    let (key, mut carriers) = (ContigKey::new(contig_name), <[SampleSet; 2]>::default());
+/// Returns the people with a call, if so many have enough that most males must be among them. Otherwise the few who are
+/// found would seem to be the only ones, and their single finding would be withheld.
+fn select_males(call_counts: impl Iterator<Item = (u32, u32)>) -> SampleSet {
+    let call_counts = Vec::from_iter(call_counts.filter(|&(_, count)| count > 0));
+    let typical_count = call_counts.iter().filter(|&&(_, count)| count >= MIN_CALL_COUNT).count();
+    let is_reliable = typical_count >= MIN_MALE_COUNT && 2 * typical_count >= call_counts.len();
+    call_counts.into_iter().map(|(person, _)| person).take_while(|_| is_reliable).collect()
+}
+
+/// Returns [`fedvar_evaluate::RegionDosages::iter_carriers`] for the sampled intervals of `contig_name`.
+async fn read_carriers(
+    access: &DatasetAccess,
+    contig_name: &str,
+    query_id: u128,
+) -> Result<BTreeMap<u32, [u32; 2]>, TaskError> {
+    let (key, mut carriers) = (ContigKey::new(contig_name), BTreeMap::<_, [u32; 2]>::new());
     let Some(contig_number) = access.dataset.find_contig_number(&key) else { return Ok(carriers) };
     let (contig, people) = (&access.dataset.definition.contigs[&key], access.get_people(contig_number).await?);
     let context = TaskContext {
@@ -60,19 +83,24 @@ async fn read_carriers(access: &DatasetAccess, contig_name: &str, query_id: u128
         usage: Arc::default(),
         counted_selection: None,
     };
-    let operations =
-        Vec::from_iter(list_samples(contig).map(|interval| Operation::Count(Selection::starting_in(interval))));
+    let operations = Vec::from_iter(
+        list_samples(contig, access.site.site.max_bytes_per_second)
+            .map(|interval| Operation::Count(Selection::starting_in(interval))),
+    );
     for answer in try_join_all(operations.iter().map(|operation| answer_operation(&context, operation))).await? {
         let TaskAnswer::Region(answer) = answer.value else { unreachable!("a count has a region's answer") };
-        let own_carriers = answer.dosages.iter().flat_map(|dosages| dosages.list_carriers());
-        carriers.iter_mut().zip(own_carriers).for_each(|(people, own_people)| people.insert_all(&own_people));
+        for (person, counts) in answer.dosages.iter().flat_map(|dosages| dosages.iter_carriers()) {
+            carriers.entry(person).or_default().iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+        }
     }
     Ok(carriers)
 }
 
 /// Yields the middle of each of [`SAMPLE_COUNT`] equal parts of `contig`, which is the same at every worker.
-fn list_samples(contig: &DatasetContig) -> impl Iterator<Item = Interval> {
-    let max_size = MAX_READ_SIZE.max(SAMPLE_COUNT * contig.point_read_size);
+fn list_samples(contig: &DatasetContig, max_bytes_per_second: Option<u64>) -> impl Iterator<Item = Interval> {
+    let max_size =
+        max_bytes_per_second.map_or(MAX_READ_SIZE, |rate| MAX_READ_SIZE.min(rate.saturating_mul(MAX_READ_DURATION_S)));
+    let max_size = max_size.max(SAMPLE_COUNT * contig.point_read_size);
     let count = if contig.compressed_size <= max_size { 1 } else { SAMPLE_COUNT.min(contig.extent.base_count()) };
     let part_length = contig.extent.base_count() / count;
     let fraction = (max_size as f64 / contig.compressed_size as f64).min(1.0);
@@ -89,15 +117,17 @@ mod tests {
 
     #[test]
     fn small_contig_is_read_whole_and_a_large_one_in_samples() {
-        let list_bounds = |compressed_size| {
+        let list_bounds = |compressed_size, rate| {
             let contig = DatasetContig {
                 extent: Interval::new(1, 4000),
                 compressed_size,
                 ..DatasetContig::for_targets(&ContigKey::new("X"))
             };
-            Vec::from_iter(list_samples(&contig).map(|interval| (interval.start, interval.end)))
+            Vec::from_iter(list_samples(&contig, rate).map(|interval| (interval.start, interval.end)))
         };
-        assert_eq!([0, MAX_READ_SIZE].map(list_bounds), [[(1, 4000)]; 2]);
-        assert_eq!(list_bounds(10 * MAX_READ_SIZE), [(451, 550), (1451, 1550), (2451, 2550), (3451, 3550)]);
+        assert_eq!([0, MAX_READ_SIZE].map(|size| list_bounds(size, None)), [[(1, 4000)]; 2]);
+        for (size, rate) in [(10 * MAX_READ_SIZE, None), (10_000, Some(1000))] {
+            assert_eq!(list_bounds(size, rate), [(451, 550), (1451, 1550), (2451, 2550), (3451, 3550)]);
+        }
     }
 }

@@ -133,6 +133,19 @@ impl Call {
         }
     }
 
+    /// CN 2 is no call on a line of a tandem duplication, unless an uncalled sample has another CN.
+    fn list_line_calls(values: &[SampleValues], alternates: &[&str]) -> Vec<Self> {
+        let get_number =
+            |values: &SampleValues| values.copy_number.filter(|_| values.genotype.iter().all(Option::is_none));
+        let indexes = Vec::from_iter((1..=alternates.len()).filter(|index| alternates[index - 1] == "<DUP:TANDEM>"));
+        let is_ambiguous = !indexes.is_empty() && values.iter().filter_map(get_number).all(|number| number == 2);
+        let create_call = |values| match get_number(values) {
+            Some(_) if is_ambiguous => Self { possible_indexes: indexes.clone(), ..Self::default() },
+            _ => Self::from_line(values, alternates),
+        };
+        values.iter().map(create_call).collect()
+    }
+
     fn from_line(values: &SampleValues, alternates: &[&str]) -> Self {
         let lacks_reads = values.quality == Some(0);
         let mut called_indexes = values.genotype.iter().flatten();
@@ -151,11 +164,6 @@ impl Call {
     }
 
     fn from_copy_number(copy_number: usize, alternates: &[&str]) -> Self {
-        let possible_indexes =
-            Vec::from_iter((1..=alternates.len()).filter(|index| alternates[index - 1] == "<DUP:TANDEM>"));
-        if copy_number == 2 && !possible_indexes.is_empty() {
-            return Self { possible_indexes, ..Self::default() };
-        }
         let direction = if copy_number < 2 { "DEL" } else { "DUP" };
         let has_direction = |&index: &usize| {
             copy_number != 2 && [Some(direction), Some("CNV")].contains(&get_symbolic_type(alternates[index - 1]))
@@ -232,7 +240,7 @@ impl Record {
             is_passing,
             variants: (1..).zip(alternates.iter().map(create_variant)).filter(|_| !is_ignored).collect(),
             is_uncounted_evidence: lacks_genotypes,
-            calls: values.iter().map(|values| Call::from_line(values, alternates)).collect(),
+            calls: Call::list_line_calls(&values, alternates),
             text: format!("{reference}\t{}\t.\t{filter}\t{info}{samples}", alternates.join(",")),
         }
     }
