@@ -465,6 +465,8 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [privacy-116-withdrawal-of-a-shared-name](privacy-116-withdrawal-of-a-shared-name.md): A withdrawal left the person counted in another dataset of the site
 - [privacy-117-long-query-kept-a-lost-group](privacy-117-long-query-kept-a-lost-group.md): A query with a long timeout kept a group that its user had lost
 - [privacy-118-only-file-of-its-kind](privacy-118-only-file-of-its-kind.md): A group's only gVCF showed its person's variants
+- [privacy-119-private-variants-of-a-withdrawn-person](privacy-119-private-variants-of-a-withdrawn-person.md): The lines of a joint file show a withdrawn person's private variants (open)
+- [privacy-120-replaced-key-without-an-id](privacy-120-replaced-key-without-an-id.md): A provider's replaced key was loaded only after five minutes
 - [simulation-empty-majority](simulation-empty-majority.md): The simulation required recovery with two empty voters
 - [targets-101-unknown-effect-absent](targets-101-unknown-effect-absent.md): A protein target was "absent" beside a variant whose effect is unknown
 - [targets-102-coding-bases-left-out](targets-102-coding-bases-left-out.md): Coding bases were left out of `lof`

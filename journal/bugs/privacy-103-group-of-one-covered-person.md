@@ -97,7 +97,7 @@ One of ten cases has DP 8. The cases' count minus the same with `calls: high_qua
 - **With several such people, `combine` separates them,** as it does any person with a private variant: the count of that variant and another is 0 or 1. So exact answers already allow more than this difference does.
 - **A rule at the variant cannot tell the case from ordinary data.** One low call in a class looks the same whether the next variant's is that person's or another's. In 1000 Genomes' `chr22.vcf.gz`, with 100 people in classes of 5 or 10,
   all 14 carried variants have a class with one or two low calls, and 12 or 10 have a carrier among those. Withholding them would end ordinary questions.
-- **A rule for the person has no threshold.** There, people have low calls at 0 to over 79 of 100 lines, without a gap, and a person can have low depth in one gene only.
+- **A rule for the person has no threshold.** There, people have low calls at 0 to 79 of 100 lines, without a gap, and a person can have low depth in one gene only.
 
 ## What remains
 
