@@ -8,7 +8,9 @@
 
 In seed 30037 itself the service was right, and the model had dropped the reason beside a hit. The manual now names those lines.
 
+In seed 32067, such a dataset was "absent" although another entry had no counted carrier, which gives the whole answer `no_genotypes`. It now has that reason too.
+
 Seed 30073 was a fault of the service beside these. A symbolic query without an end took the end of a match that the filter left out, and then joined its own matches as segments, which added `related_variants` to `filtered`.
 Only a query with an end now searches segments.
 
-**Test.** `tests/questions/test_combined_carriers.py`, and both seeds.
+**Test.** `tests/questions/test_combined_carriers.py`, and the three seeds.

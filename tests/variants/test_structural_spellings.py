@@ -58,3 +58,14 @@ def test_indel_of_a_structural_caller_can_be_one_base_off(federation):
         federation.add_dataset(*source, "--replace")
         queries = ((6019, 35), (6019, 32), (6060, 34), (7019, 20))
         assert [get_deletion_verdict(federation, sequence, *query) for query in queries] == [RELATED, *["absent"] * 3]
+
+
+def test_filter_of_short_variants_keeps_another_placement_of_a_short_symbolic_allele(federation):
+    sequence = register_gene(federation, replacements=[(5000, "T" + "CAG" * 31 + "T")])
+    records = [format_record((5000, "T", "<DEL>"), "0/1", info="END=5030")]
+    for source in list_sources(federation, sequence, records):
+        federation.add_dataset(*source, "--replace")
+        verdicts = [
+            get_verdict(federation, region="chr1:5060-5070", filter={"max_length": limit}) for limit in (49, 29)
+        ]
+        assert verdicts == [RELATED, "absent"]

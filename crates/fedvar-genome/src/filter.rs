@@ -219,8 +219,12 @@ impl VariantFilter {
         // A variant of one class has the other readings that it would have in a row.
         let class = variant.map(|variant| VariantClass::from_variant(&variant, attributes));
         let class = class.filter(|&class| class != VariantClass::OtherSymbolic);
-        let types = class.map_or(possible.types, VariantClass::list_other_readings);
-        keeps_placement && is_in_bounds && self.compute_queried_types().overlaps(types)
+        let has_type = match class {
+            // Its length is known, and can be below that which the queried types assume for its class.
+            Some(class) => self.variant_types.intersect(self.implied_types).overlaps(class.list_other_readings()),
+            None => self.compute_queried_types().overlaps(possible.types),
+        };
+        keeps_placement && is_in_bounds && has_type
     }
 
     /// Returns the position within the limits at which a symbolic allele of `length` has the largest reciprocal overlap.

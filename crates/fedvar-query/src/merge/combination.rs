@@ -55,6 +55,9 @@ impl Combination {
         for (length, result) in results.runs_mut() {
             let details = result.details.get_or_insert_default();
             self.reasons |= result.reasons & Reason::RelatedVariants;
+            if result.counts.has_uncounted_evidence() && result.counts.carrier_count == 0 {
+                self.reasons |= Reason::NoGenotypes;
+            }
             self.has_hidden_record |= details.has_hidden_record;
             self.unknown_quality_carriers.insert_all(&std::mem::take(&mut details.unknown_quality_carriers));
             for (combined_people, people) in [

@@ -31,7 +31,7 @@ use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
 /// They run by default too, and each has a rare case.
-const REGRESSION_SEEDS: [u64; 13] = [
+const REGRESSION_SEEDS: [u64; 15] = [
     211,   // A region's composite is in a run of over six variants.
     224,   // A dataset of only structural types has an uncalled segment over a called block.
     242,   // A partial `all` has an entry without a witness.
@@ -45,6 +45,8 @@ const REGRESSION_SEEDS: [u64; 13] = [
     23026, // The filter leaves out a symbolic allele that only a dataset without counts has.
     30037, // With `all`, a person with an unknown value is on a line without GT of a present entry.
     30073, // The filter leaves out several matches of a symbolic allele without an end.
+    32067, // With `all`, one entry has only uncounted evidence, and the other only a carrier with an unknown value.
+    32116, // A filter of short variants keeps the flank of a short symbolic allele.
 ];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 /// The five shapes of regions can have consequences, and their two counts `min_dosage`, with and without those.
