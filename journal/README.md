@@ -51,6 +51,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [file-path](file-path.md): The cost of a query on unmodified files
 - [fixed-costs](fixed-costs.md): The cost of a task, a read and a probed dataset
 - [floods](floods.md): Floods: pacing heavy users
+- [fourth-reading-of-0.5](fourth-reading-of-0.5.md): Are the changed tests as strict, and do the new ones fail without their fixes?
 - [full-federation](full-federation.md): Computing 1.5 PB on demand
 - [fuzzing](fuzzing.md): Fuzzing the parsers
 - [graceful-reload](graceful-reload.md): Permits after a site's graceful reload

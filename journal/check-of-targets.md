@@ -55,4 +55,8 @@ One expectation was wrong at first: a deletion of unknown effect is related to a
 | Another mitochondrial start codon | `start_retained_variant`. |
 | A protein target whose only covered person has lost both copies of the codon | Absent, while the variant is inconclusive. It stays: nobody has that protein, and a region's witness needs only a call at the base. |
 | A breakend in an intron, `G34R` and `F5 G1691A` | Unchanged, for [the recorded reasons](unknown-effects.md#what-stays-absent). |
-| The whole `mondo.obo`; SnpEff's 176 names | Not run, because neither is in the repository. The property of deletions' names stands in for the second. |
+| The whole `mondo.obo` | Not run. |
+| SnpEff's names | The tester's 176 were not kept, so SnpEff 5.1 named new deletions and delins across the edges of real coding exons, those of bcftools' test data. Of 2,605 names, 1,528 were absent beside their carrier in 0.4, and **none** is now: 404 are present, 1,951 inconclusive and 250 refused, against 233 in 0.4. |
+| A duplication across a donor in a split codon | Fixed with targets-120. In four genes with 700 variants at exon edges each, `ed4577ef` had 12 such "absent", and `843ab3d1` has none. |
+| The tester's models of proteins and transcripts, with new seeds | Three annotations with 15,641 queries: no "absent". Six genes with about 19,000 queries: 13, of which four were [calls-127](bugs/calls-127-two-lines-of-one-variant.md). The others are the model's: a residue that stays between a person's two variants, and an insertion in the stop codon that keeps it. |
+| A `<DEL>` whose END is before its POS; a symbolic insertion just before an exon, with `feature` and no consequence filter | A tester saw each "absent" once. Not traced. |

@@ -38,7 +38,7 @@ FEDVAR_SEEDS="$(seq 26000 26299)" cargo test -p fedvar --test cluster feature_pa
 | 4,934 SNVs, 4,997 indels and 601 regions of 10 bases | 0 | 0 | 0 |
 | 41 genes under `lof`, with either value of `calls` | 2 | 40 | 2 |
 
-The rise comes only from the second transcript of each synthetic gene, which has the tag `cds_start_NF`. Real annotations have such transcripts too, and their share was not measured.
+The rise comes only from the second transcript of each synthetic gene, which has the tag `cds_start_NF`. That comes from its internal stops, and [a realistic one](synthetic-transcripts.md#is-the-rise-a-fault-of-the-service) costs 1 miss in 43.
 
 ## Leads
 
