@@ -11,7 +11,14 @@ Each line of the issue's "Must show", with its result before the release of 0.5.
 | Nor does `peak` or `hospitals` | 1,000 random variants in each of 13 and 12 datasets, at a hundredth and a fiftieth of the size: equal verdicts and numbers of people, with 12,069 and 5,208 "absent". For `hospitals`, the summaries were those of 0.5. |
 | 40 sites of 75,000 people stay complete across three periods of `cache_ttl_s` | In 200 s with a period of 60 s, all 97 queries with `people` and 973 without were complete. The slowest took 0.4 s. |
 
-The 49 absent deletions of `volvox` are now inconclusive, because it has a `<DEL:ME>` without an end (files-102). So are 34 of 497 SNVs of `phab_base`, beside its indels in a tandem repeat.
+The 49 absent deletions of `volvox` are now inconclusive, because it has a `<DEL:ME>` without an end (files-102). So are 34 of 497 SNVs of `phab_base`, as calls-113 requires.
+
+To find that cause, all 618 SNVs at the bases of its records were queried, and 170 were "absent" only in 0.4. The tandem repeat's indels were a wrong guess: its SNVs alone lose the same 170.
+Each is beside one person's run of over eight records, such as 20 in 35 bases, which is how its assemblies spell a shifted copy of the repeat. Files of single people lose all 170 between them, so the search's budget is not the cause.
+0.4 compared only six records of such a run, and calls-113 decided that this bound is inconclusive.
+
+After the last fixes, all 41 public files were accepted again, and 7,295 SNVs that 0.4 called "absent" were compared. The last fixes changed none. Besides those of `phab_base`, two differ from 0.4,
+at a line of `passed_body_alt` that has a carrier and no ALT (files-119).
 
 ## Why two scripts pass
 
@@ -28,7 +35,9 @@ The 49 absent deletions of `volvox` are now inconclusive, because it has a `<DEL
 | `aggregate` with genotypes; two writers of a bucket; an accession in `carriers`; a 403 without a path | Bugs, fixed: files-122 to files-124. |
 | `M` in `sex_column`; `##source` in a call set's name | As documented. |
 | A sheet with `cache_ttl_s` 0 | No worker may keep it, so each query with `people` generalizes it again. With 40 sites of 75,000 people on 8 busy cores, such a query was not complete within 30 s. |
-| Not tried | Targets of another assembly that state none, in a whole real exome: the public data has none. Azurite's batch deletion with a SAS. The delay before a slow command gives a secret again. |
+| Targets of another assembly that state none | The public data has no whole exome, so one was simulated: 10,000 exons in 150 Mb, with 100 segments that are shifted or not. With 0 or 2% unshifted, 10 of 10 were refused; with 5%, 3 of 5; from 10% on, none. The promises state that limit. The share for GRCh37 and GRCh38 was not measured. |
+| Azurite's 500 for a batch deletion with an account SAS | The emulator's fault. Its log says that it has no SAS permission configured for `Container_SubmitBatch`. A key works. Azure itself was not tried. |
+| A slow command for a secret | After a rotation, the next query was complete in 1.1 s. A second rotation within 0.5 s gave partial answers for 5.9 s, and no "absent". That delay keeps a refused secret from running the command without a pause. The manual said "at once", and now states it. |
 
 ## 0.4 reads the summaries of 0.5
 

@@ -87,7 +87,7 @@ The worker counts up to 4 MiB of X, or what the site's byte rate allows in a sec
 If X has no such calls, the carriers on Y are taken, for Y alone.
 
 Its tester found two faults. With one hemizygous call in the whole dataset, that patient was the only known male, and his own finding was withheld. The inference now needs 3 calls in most of those whom it finds, and in at least 3 people.
-And the first version read 16 MiB, which took 51 s at a site with 400 kB/s.
+And the first version read 16 MiB, which took 51 s at a site with 400 kB/s. It now takes 5.3 s there, against 0.6 s for later queries, once for each worker and version. The planner does not count that read.
 
 ## The only person with low depth has no fix
 
