@@ -15,6 +15,18 @@ The runs used debug builds on 32 cores at a load of 100 to 260. All had watches-
 | A tester's comparison with uncached queries under changes of the catalog, 2 seeds | 119 rises, each with an event, and no false one among 136. It has genes, protein changes, structural variants and `sex_column`. |
 | `test_events_equal_the_rises_of_complete_queries`, 10 times | Passes. Its watch with `max_carrier_frequency` is the only one that waits for a site that is down. |
 
+## After watches-120 to watches-122
+
+A debug build with those fixes and the error of an overdue watch, at a load of about 120.
+
+| Check | Result |
+| --- | --- |
+| The 24 scripts, on a release build of `6698950e` | All hold. |
+| Two histories of 130 s with 125 watches and 1,168 waiting queries, under faults of nodes and sites | No rule was violated: 727 rises had an event or an error in time, and 1,022 events followed a change. 14 watches ended with `unseen_withdrawal`, which that checker allows, and none with another error. |
+| The comparison with uncached queries, one seed | 101 rises, each with an event, and no false one among 102. |
+| 150 random watches that the real 0.4 stored, with 55 events and a waiting query | All events were kept, with no new event or error at the upgrade. The 220 later rises each had an event, and none of 227 events was false. |
+| The rule cases as watches | Pass. |
+
 ## `unseen_withdrawal` is common in a random history
 
 That history's rule "a watch stays active without an error" failed for 27 of 40 watches. Without faults, 13 and 27 of 40 had the error. Each dataset changes about every 12 s there, and an owner's evaluation took 15 s on the starved machine.

@@ -87,9 +87,12 @@ Variant counts of one site with `cache_ttl_s` 0, from 1,000 users at three coord
 | A first-in, first-out one | 70 | 84 | 84 | 84 | 87 | 0.5 s |
 | A cap of 12, at 100 ms a read | 44 | 54 | 55 | 53 | 53 | 3.5 s |
 | That cap in the third cluster, with 7% more load | 45 | 45 | 43 | 49 | 44 | 5.5 s |
+| The shared link at `6698950e`, on 4 cores with 85 s of steal | | 80 | 82 | 78 | 88 | 0.1 s |
+| The cap at `6698950e`, on 4 cores with 12 s of steal | | 45 | 46 | 41 | 41 | 4.5 s |
 
-None was partial. From 3 times on, the median busy response took 44 ms; 1% took about 4 s, which is the wait before a site counts as overloaded. In the last row the site carried only 45 a second, for a cause that was not isolated,
-so the load afterwards was 70% of that, and 3 queries were refused after more than 5 s.
+None was partial. From 3 times on, the median busy response took 44 ms; 1% took about 4 s, which is the wait before a site counts as overloaded. Each row keeps at least 87% of its own highest rate.
+**The same cap carried about 55 a second in one cluster, and 45 in two others.** That was not isolated; a guess is that the file's few ranges fall unevenly on the readers, whose permits are fixed.
+The load afterwards was up to 70% of the lower rate. Once 3 queries were refused after more than 5 s, and the p99 from 5 s on was still 0.7 to 3.3 s at the cap.
 
 ## The other requirements of the limits
 
