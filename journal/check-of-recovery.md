@@ -77,3 +77,16 @@ Each has a test that fails without its fix. The other three were right refusals,
 The three are outage-12 (`gvcf_contigs_exhaust_memory`), count-4 (`combine_group_allele_count`) and input-1 (`csv_with_transcript_hgvs_fails`). Eight scripts need a build of 0.1, and two have a set-up that both releases refuse.
 Twelve that use Python ran with the client of 0.5 against both. Two scripts lost a race of their set-up only under 0.4, and four only under 0.5. Three of those read a segment before the log's checkpoint has written it, and hold with a pause of 2 s.
 The fourth held when it was repeated. `second_changed_file_forgotten` holds once its datasets have different people. `summary_par_duplicates` needs an assembly ID that 0.5 refuses.
+
+A later build of 0.5 held 225, and each of the other 16 was read. None is a regression of the product:
+
+| Scripts | Why they fail | With an adapted copy |
+| --- | --- | --- |
+| Eight | They need a build of 0.1. | Not run |
+| `gvcf_contigs_exhaust_memory` | It gets the refusal that it allows, but looks for another text. | Holds |
+| `combine_group_allele_count` | The default `min_cohort_size` hides its groups of one and two. | Holds with `min_cohort_size` 1 |
+| `csv_with_transcript_hgvs_fails` | Its random transcripts do not translate, so its control fails too. | Holds with open reading frames |
+| `prune_keeps_unregistered_version`, `withdrawal_not_retained` | People who are added after a withdrawal need a row in the sheet. | Both hold |
+| `second_changed_file_forgotten` | Its datasets share names, which 0.5 refuses. | Holds |
+| `summary_par_duplicates` | 0.5 refuses its assembly ID. | Holds under GRCh38, which is only its control |
+| `erasure_misses_uncommitted_batch` | It reads a segment before the log's checkpoint has written it. | Holds with a pause of 2 s |
