@@ -102,6 +102,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [calls-136-indel-beside-a-structural-record](calls-136-indel-beside-a-structural-record.md): A spelled indel was absent beside a structural caller's record of it
 - [calls-137-uncounted-carrier-of-all](calls-137-uncounted-carrier-of-all.md): `combine: all` missed possible carriers of a present entry
 - [calls-138-flank-of-a-short-symbolic-allele](calls-138-flank-of-a-short-symbolic-allele.md): `max_length` ignored the other placements of a short symbolic allele
+- [calls-139-one-deletion-still-biallelic](calls-139-one-deletion-still-biallelic.md): Two more forms of one heterozygous deletion meet `min_dosage` 2 (open)
 - [clients-101-page-drops-conditions](clients-101-page-drops-conditions.md): The page dropped "Two alleles or more" and showed "Present"
 - [clients-102-repeated-option](clients-102-repeated-option.md): A repeated file option kept only its last value
 - [clients-103-split-waiting-list](clients-103-split-waiting-list.md): The ID of an interrupted split list had only its first part

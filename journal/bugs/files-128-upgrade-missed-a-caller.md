@@ -12,4 +12,4 @@ Without `--reference`, it also marked a summary of 0.4 as current without adding
 **What has no fix in the service.** A summary of 0.4 has no header, and its files need not be served, so only `summarize` can tell. Outdating every call set that could hide such a caller would outdate nearly all.
 The upgrade steps name these summaries, and those of single files. A gCNV summary is outdated for its structural variants, so its next `summarize` reads it again; until then it keeps the counts of [calls-126](calls-126-haploid-copy-number.md).
 
-**Tests.** `test_caller_is_recognized_under_another_name_of_its_call_set` and `test_first_update_of_a_summary_needs_its_reference`, on a cluster that 0.4 wrote.
+**Tests.** `test_caller_is_recognized_under_another_name_of_its_call_set` and `test_first_update_of_a_summary_needs_its_reference`, on a cluster that 0.4 wrote. `test_summary_of_an_unrecognized_caller_gives_no_absent_before_its_update` is expected to fail.

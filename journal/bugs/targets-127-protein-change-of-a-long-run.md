@@ -9,4 +9,4 @@ Found by an independent tester with `bcftools norm --atomize`: 48 of 54 such nam
 **What remains.** The tester also saw `bcftools call` write only a part of a delins, for 89 of 796. The spelled variant is then inconclusive, but its protein name is "absent", because the file states another protein.
 Relating every indel in a target's codons would make one common deletion, as in exon 19 of EGFR, hide the answer for all its neighbors, and a name does not tell which edits a caller can have missed.
 
-**Test.** `test_run_of_over_eight_records_is_related_to_its_protein_change`.
+**Test.** `test_run_of_over_eight_records_is_related_to_its_protein_change`. `test_partly_called_delins_is_related_to_its_protein_change` is expected to fail.

@@ -1,6 +1,7 @@
 """`min_dosage` together with `people` and with half calls."""
 
 import pytest
+from support.known_bugs import check_promise
 from support.simple_gene import HEADER_LINES, create_snv, format_record, get_verdict, list_people, register_gene
 from support.sources import write_sources
 
@@ -181,6 +182,27 @@ def test_calls_that_can_be_one_structural_variant_do_not_add_up(federation):
             assert get_verdict(federation, region=f"chr1:{start}-{start + 9000}", min_dosage=2) == "present", start
         verdicts = [get_verdict(federation, region="chr1:1-25000", min_dosage=dosage) for dosage in (3, 4, 6)]
         assert verdicts == ["present", RELATED, RELATED]
+
+
+@pytest.mark.known_bug("calls-139", "the calls are taken to differ")
+@pytest.mark.parametrize(
+    "files",
+    [
+        [[(5000, 5600, "0/1"), (5600, 6300, "0/1"), (6300, 7000, "0/1")]],
+        [[(5000, 7000, "0|1")], [(5004, 7003, "1|0")]],
+    ],
+    ids=["three segments", "independent phases"],
+)
+def test_one_heterozygous_deletion_is_not_biallelic(federation, files):
+    register_gene(federation)
+    names = []
+    for index, calls in enumerate(files):
+        records = format_structural_records(*((start, "<DEL>", end, call) for start, end, call in calls))
+        names.append(federation.write_vcf(f"caller{index}", "P", records, [*HEADER_LINES, f"##source=caller{index}"]))
+    federation.add_dataset(*names)
+    assert get_verdict(federation, region="chr1:4000-8000") == "present"
+    verdict = get_verdict(federation, region="chr1:4000-8000", min_dosage=2)
+    check_promise(verdict != "present", verdict)
 
 
 def test_structural_calls_that_certainly_differ_add_up(federation):

@@ -4,9 +4,11 @@ import os
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
 from create_dataset_fixture import write_table
 from create_evidence_fixture import DAILY_BYTE_COUNT, PATIENT_POSITIONS
 from deployment import call_api, wait_until
+from support.known_bugs import check_promise
 from support.stored_bytes import find_positions, read_contents
 from test_upgrade import open_archive
 
@@ -73,6 +75,14 @@ def test_caller_is_recognized_under_another_name_of_its_call_set(tmp_path):
             deployment.run_command("summarize", "--manifest", f"{name}.tsv", "--output", name)
             deployment.run_command("dataset", "add", name, "--site=s1", "--assembly=GRCh38", "--summary", name)
             assert get_verdict(name) == "inconclusive", name
+
+
+@pytest.mark.known_bug("files-128", "a summary of 0.4 does not show its caller")
+def test_summary_of_an_unrecognized_caller_gives_no_absent_before_its_update(tmp_path):
+    with start_upgraded_cluster(tmp_path):
+        wait_until(lambda: not get_dataset("strelka-summary")["is_outdated"])
+        verdict = get_verdict("strelka-summary")
+        check_promise(verdict != "absent", verdict)
 
 
 def test_first_update_of_a_summary_needs_its_reference(tmp_path):
