@@ -498,6 +498,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [targets-126-value-in-another-letter-case](targets-126-value-in-another-letter-case.md): `status=affected` was "absent" beside a carrier with `Affected`
 - [targets-127-protein-change-of-a-long-run](targets-127-protein-change-of-a-long-run.md): A delins in over eight records was "absent" under its protein name
 - [targets-128-exon-named-by-its-coding-bases](targets-128-exon-named-by-its-coding-bases.md): `c.151_300del` was "absent" beside a deletion of that exon
+- [targets-129-insertion-at-the-edge-of-a-flank](targets-129-insertion-at-the-edge-of-a-flank.md): A symbolic insertion just after a transcript was "absent" under its flank's term
 - [watches-101-uncounted-hits](watches-101-uncounted-hits.md): watches-101: no event for a hit without a count, or for a possible hit
 - [watches-102-first-answer](watches-102-first-answer.md): watches-102: a site's first answer never gave an event
 - [watches-103-outdated-counts](watches-103-outdated-counts.md): watches-103: an outdated count hid a new carrier, or gave a false event

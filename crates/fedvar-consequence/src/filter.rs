@@ -459,9 +459,12 @@ impl ConsequenceFilter {
         let intervals = self.transcripts.iter().flat_map(|entry| {
             let [_, mut searched] = self.get_prepared(entry, sequence).list_intervals(self.condition.terms);
             // An insertion before an exon extends it, and the span of a symbolic one is only the intron's last base.
-            let follows_intron =
-                |start| entry.transcript.exons[1..].binary_search_by_key(&start, |exon| exon.start).is_ok();
-            for interval in searched.iter_mut().filter(|interval| needs_anchors && follows_intron(interval.start)) {
+            // Likewise, that of one in the right flank can be the transcript's last base.
+            let follows_anchor = |start| {
+                start == entry.transcript.get_span().end + 1
+                    || entry.transcript.exons[1..].binary_search_by_key(&start, |exon| exon.start).is_ok()
+            };
+            for interval in searched.iter_mut().filter(|interval| needs_anchors && follows_anchor(interval.start)) {
                 interval.start -= 1;
             }
             searched

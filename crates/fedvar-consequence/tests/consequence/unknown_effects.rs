@@ -394,3 +394,13 @@ fn check_synonymous_insertions(seed: u64) {
     }
     assert!(selected_count > 100, "{selected_count}");
 }
+
+#[test]
+fn symbolic_insertion_after_the_last_base_is_found_by_the_term_of_its_flank() {
+    for (is_reverse, text) in [(false, "downstream_gene_variant"), (true, "upstream_gene_variant")] {
+        let gene = Gene::new(CODING_BASES, is_reverse);
+        let position = gene.transcript.get_span().end;
+        let variant = Variant { position, reference: "N".into(), alternate: "<INS>".into(), end: position };
+        assert_found(&gene.translate(GeneticCode::Standard).unwrap(), text, &variant, &gene.sequence);
+    }
+}
