@@ -393,6 +393,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [limits-110-worker-memory-under-annotations](limits-110-worker-memory-under-annotations.md): limits-110: many annotations took a worker past its sizing
 - [limits-111-budgets-of-waiting-queries-and-watches](limits-111-budgets-of-waiting-queries-and-watches.md): limits-111: waiting queries and watches passed the hourly budgets
 - [limits-112-replacement-in-an-extended-timeout](limits-112-replacement-in-an-extended-timeout.md): limits-112: two registrations in an overload made a healthy site incomplete
+- [limits-113-backlog-of-decoding](limits-113-backlog-of-decoding.md): Admission does not see a backlog in a worker's decoding threads (open)
 - [loss-1-append-after-rewrite](loss-1-append-after-rewrite.md): An append after a rewrite damaged every copy of a segment
 - [loss-2-read-errors](loss-2-read-errors.md): Read errors deleted intact results, and other errors went unnoticed
 - [loss-3-large-backup](loss-3-large-backup.md): A large backup could not be restored
