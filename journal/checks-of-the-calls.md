@@ -6,7 +6,7 @@
 | The leads of those reports | Tried, [below](#leads). |
 | Seeded tests without a model | Holds. All 19 cases of `test_invariants.py` and `test_cached_answers.py` fail on 0.4 and pass now. |
 | `feature_pairs` draws `calls`, `min_dosage` and consequences | Holds. |
-| 300 new seeds pass | **Not yet shown.** The first 50 have passed on the final code, [below](#new-seeds). |
+| 300 new seeds pass | **Does not hold.** 2 of the first 223 differ on the final code, [below](#new-seeds). |
 | At most 1% of ordinary misses are inconclusive | Holds, [below](#inconclusive-misses). |
 
 `test_changing_caches.py` compares cached summaries with a second, uncached cluster that reads the files, while datasets change. It has RegionCounts pages, masked pages under withdrawals with `people` and `group_by`,
@@ -24,7 +24,7 @@ probes, hot blocks that are updated in place, and caches of 1 MiB, which evict.
 | From 31000 | 154 | 0 | |
 | From 32000 | 138 | 2 | The service: calls-137 and [calls-138](bugs/calls-138-flank-of-a-short-symbolic-allele.md). |
 | From 33000 and from 34000 | 100 | 0 | |
-| From 26000, on `fd26332d` | 50 | 0 | The run had not ended. |
+| From 26000, on `fd26332d` | 223 | 2 | The model: 26134. Not yet traced: 26037. The run had not ended. |
 
 In 21032, a dataset had an absent entry of `all` and a hidden record of the other. The service does not list it as absent, because that dataset makes the whole answer `filtered`. The model and the manual now have that rule.
 

@@ -31,7 +31,7 @@ use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
 /// They run by default too, and each has a rare case.
-const REGRESSION_SEEDS: [u64; 15] = [
+const REGRESSION_SEEDS: [u64; 16] = [
     211,   // A region's composite is in a run of over six variants.
     224,   // A dataset of only structural types has an uncalled segment over a called block.
     242,   // A partial `all` has an entry without a witness.
@@ -43,6 +43,7 @@ const REGRESSION_SEEDS: [u64; 15] = [
     21032, // With `all`, a dataset has an absent entry, and a hidden record of the other one.
     21062, // With `all`, every entry exists in a dataset with uncounted evidence, and a carrier may be hidden.
     23026, // The filter leaves out a symbolic allele that only a dataset without counts has.
+    26134, // With `all`, a dataset that covers no entry has uncounted evidence of each.
     30037, // With `all`, a person with an unknown value is on a line without GT of a present entry.
     30073, // The filter leaves out several matches of a symbolic allele without an end.
     32067, // With `all`, one entry has only uncounted evidence, and the other only a carrier with an unknown value.

@@ -380,7 +380,14 @@ impl<'a> Oracle<'a> {
     /// Returns whether `target`, or an entry of it, has no hit but a related, an uncalled or a filtered variant.
     pub fn has_possible_hit(&self, target: &Target) -> bool {
         match target {
-            Target::List(queries, _) => queries.iter().any(|query| self.evaluate_variant(query).0.has_possible_hit()),
+            Target::List(queries, combine) => {
+                let entries = Vec::from_iter(queries.iter().map(|query| self.evaluate_variant(query).0));
+                // Where every entry exists, uncounted evidence or a related variant can be that of a carrier of all.
+                let may_have_carrier = *combine == Some(Combine::All)
+                    && entries.iter().all(|entry| entry.has_hit)
+                    && entries.iter().any(|entry| entry.has_uncounted_evidence || entry.has_related_variants);
+                may_have_carrier || entries.iter().any(Evidence::has_possible_hit)
+            }
             _ => self.evaluate_target(target).0.has_possible_hit(),
         }
     }
