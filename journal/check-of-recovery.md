@@ -66,6 +66,20 @@ The aim was 10,000 new seeds of `commits`, and 2,000 of each other scenario. The
 Three failures were bugs: [a wrong clock](bugs/ledger-114-own-clock-while-catching-up.md), [a false gap](bugs/ledger-102-damaged-write-ahead-log.md) and [damage during the creation](bugs/ledger-116-damage-during-the-creation.md).
 Each has a test that fails without its fix. The other three were right refusals, after a new fault had destroyed every copy of some entries. All six seeds pass now, which proves little, because a change shifts their schedules.
 
+### The final ledger
+
+These new seeds, from 7,000,000 on, ran on one optimized build. It has the ledger, the result store and the grants of `41911670`, which are those of the release. The query engine changed afterwards.
+
+| Scenario | Passed | Losses of a state and its checkpoint | Runs that ended in [a required refusal](bugs/ledger-118-refusal-without-a-cause.md#the-check) |
+| --- | --- | --- | --- |
+| `commits` | 10,000 of 10,000 | 2,643 | 2 |
+| `keys` | 2,000 of 2,000 | 65 | 0 |
+| `permits` | 2,000 of 2,000 | 447 | 0 |
+| `queries` | 2,000 of 2,000 | 1,160 | 3 |
+| `removals` | 2,000 of 2,000 | 1,195 | 0 |
+
+Another 12,300 passed on the build before the record of restarts. On real processes of `fd26332d`, the 19 reproductions hold, 83 of the 84 pairs of faults give no 404, and the checks of the earlier releases have the results above.
+
 ## The reproductions of 0.2
 
 | Binary | Hold, of 241 | Show their bug | No verdict |
