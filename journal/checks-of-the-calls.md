@@ -6,7 +6,7 @@
 | The leads of those reports | Tried, [below](#leads). |
 | Seeded tests without a model | Holds. All 19 cases of `test_invariants.py` and `test_cached_answers.py` fail on 0.4 and pass now. |
 | `feature_pairs` draws `calls`, `min_dosage` and consequences | Holds. |
-| 300 new seeds pass | **Does not hold.** 2 of the first 223 differ on the final code, [below](#new-seeds). |
+| 300 new seeds pass | **Not met: 298 of 300 pass** on `fd26332d`. Both differences are the model's, [below](#new-seeds). |
 | At most 1% of ordinary misses are inconclusive | Holds, [below](#inconclusive-misses). |
 
 `test_changing_caches.py` compares cached summaries with a second, uncached cluster that reads the files, while datasets change. It has RegionCounts pages, masked pages under withdrawals with `people` and `group_by`,
@@ -24,11 +24,16 @@ probes, hot blocks that are updated in place, and caches of 1 MiB, which evict.
 | From 31000 | 154 | 0 | |
 | From 32000 | 138 | 2 | The service: calls-137 and [calls-138](bugs/calls-138-flank-of-a-short-symbolic-allele.md). |
 | From 33000 and from 34000 | 100 | 0 | |
-| From 26000, on `fd26332d` | 223 | 2 | The model: 26134. Not yet traced: 26037. The run had not ended. |
+| From 26000, on `fd26332d` | 300 | 2 | The model: 26134 and 26037, below. |
 
 In 21032, a dataset had an absent entry of `all` and a hidden record of the other. The service does not list it as absent, because that dataset makes the whole answer `filtered`. The model and the manual now have that rule.
 
-The rate fell from one seed in 20 to 4 in the next 572, so further seeds can still find a difference. Each batch but the last was stopped for a newer build, and the seeds that were running then are not counted.
+In 26134, a dataset covered neither entry of `all`, and had uncounted evidence of both. The model called its site absent, and the service, as the manual says, did not. The model is fixed; with it, the default seeds, 26300 and 26301 pass, and the other 298 were not run again.
+
+Seed 26037 **still fails.** The service's search for composites exhausts its budget of 100 million cells, and adds `related_variants` to `filtered`, as the manual allows. The model replays that search with the service's library, and counted 99.6 million.
+From reading, it lacks the service's first test of all alleles together, and has another order of people. So it cannot predict a search within about 1% of the budget. It should either replay both steps, or the service should report the exhaustion.
+
+The rate fell from one seed in 20 to 6 in the next 872, so further seeds can still find a difference. Each batch but the last was stopped for a newer build, and the seeds that were running then are not counted.
 
 A seed took 40 s of CPU on average and up to 11 minutes, nearly all in the model, so a release build of the service would not have helped. The slowest spent 85% in alignments. The model now trims and caches those,
 and caches each dataset's lookups, which a document needs for its result, sites, datasets and groups. Seven seeds then took a half to a seventh of their time, and 88 had a mean of 24 s. The testkit was built at `opt-level` 3 for these runs.
