@@ -49,6 +49,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [fault-check-capacity](fault-check-capacity.md): An independent fault check after the work on capacity, tails and recovery
 - [fault-check-segments](fault-check-segments.md): An independent fault check of segments, summaries and hot blocks
 - [file-path](file-path.md): The cost of a query on unmodified files
+- [final-checks-of-0.5](final-checks-of-0.5.md): The final checks of 0.5
 - [fixed-costs](fixed-costs.md): The cost of a task, a read and a probed dataset
 - [floods](floods.md): Floods: pacing heavy users
 - [fourth-reading-of-0.5](fourth-reading-of-0.5.md): Are the changed tests as strict, and do the new ones fail without their fixes?
