@@ -13,5 +13,5 @@
 
 Reads and bytes are equal. One run stalled for about a second within its first 10 s, for queries without a read too. Its logs were not kept, and its cause is unknown.
 
-After the work on 300 sites, `c39cf0d1` alternated with 0.4 on `full` with seeds 8300 to 8302; [Performance](../docs/performance.md#40-sites) has the figures. It reads under half of the bytes. Its p99 was 2 to 3 ms higher in each pair,
+After the work on 300 sites, `c39cf0d1` alternated with 0.4 on `full` with seeds 8300 to 8302; [a table](measurements/first-builds-of-0.5.md#40-sites) has the figures. It reads under half of the bytes. Its p99 was 2 to 3 ms higher in each pair,
 and the coordinators took 71, 64 and 68 s of CPU against 55, 62 and 63. The host withheld 9.7 s in its first run. Neither rise was examined.

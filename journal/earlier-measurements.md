@@ -1,9 +1,10 @@
 # Measurements of earlier versions
 
-The manual has only figures of today's code. These pages were its performance section up to 0.3, and each names its commit.
+The manual has only figures of today's code. These pages were its performance section, and each names its commit.
 
 | Page | Measures |
 | --- | --- |
+| [The first fast builds of 0.5](measurements/first-builds-of-0.5.md) | 300 and 40 sites, alternated with 0.4 |
 | [Peak load](measurements/peak.md) | Unmodified files, with 0.2 and 0.3 |
 | [A file for each patient](measurements/hospitals.md) | Peak load on dataset summaries; `fedvar summarize` |
 | [Capacity](measurements/capacity.md) | 1.6 PB, thousands of queries a second, and 200 sites; the first, slower build of 0.4 |

@@ -148,5 +148,5 @@ Not run: several machines, `consortium-outages`, and killed nodes at 60% of the 
 
 ## Alternated with 0.4
 
-[Performance](../docs/performance.md#300-sites) has the runs of `0186f50c` on seeds 8400 to 8402, on yet another machine. They confirm 400/s. They do not confirm the single run at 1,000/s above, which had no busy response after 11 s:
+[A table](measurements/first-builds-of-0.5.md#300-sites) has the runs of `0186f50c` on seeds 8400 to 8402, on yet another machine. They confirm 400/s. They do not confirm the single run at 1,000/s above, which had no busy response after 11 s:
 here 1,779, 15,841 and 5,303 came after the first 10 s, the first of them while the host withheld almost nothing. That run was therefore the best case. At 1,000/s a query took 20 to 23 ms of CPU, against 22 to 25 ms with 0.4, each for the queries that were sent.
